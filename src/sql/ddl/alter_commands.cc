@@ -18,7 +18,7 @@ namespace {
 void add_column(SchemaContext& context, TableEditor& editor, const PgQuery__ColumnDef& definition) {
   const std::uint32_t position = editor.add_column(definition);
   Column& column = editor.get_table().columns[position];
-  if (column.default_value ? is_volatile(*column.default_value)
+  if (column.default_value ? differs_for_each_row(*column.default_value)
                            : column.identity != Identity::none || !column.default_text.empty()) {
     editor.request_rewrite();
   } else if (column.default_value) {

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <utility>
 
+#include "sql/bind/default_binder.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/catalog/expression_text.h"
 #include "sql/ddl/table_change.h"
@@ -140,6 +141,13 @@ void TableEditor::change_type(std::uint32_t position, const PgQuery__ColumnDef& 
     check_castable(source.type, column.generated_value ? "generation expression for column"
                                                        : "default for column");
     stored = make_cast(std::move(source), column.type, CastContext::assignment);
+  } else if (column.has_text_default()) {
+    try {
+      bind_default(context_.get_bind_context(), column);  // As each later plan does.
+    } catch (Error& error) {
+      error.position = 0;  // It refers to text that the client has not seen.
+      throw;
+    }
   }
 
   const bool is_plain_cast =

@@ -229,7 +229,8 @@ class OnlinePlanner {
     const auto added = edit_.added_columns.find(position);
     const Column& initial = added != edit_.added_columns.end() ? added->second : column;
     if (initial.identity != Identity::none || initial.has_text_default()) return std::nullopt;
-    if (initial.default_value && is_volatile(*initial.default_value)) return initial.default_value;
+    if (initial.default_value && differs_for_each_row(*initial.default_value))
+      return initial.default_value;
     return make_constant(initial.missing_value, column.type);
   }
 

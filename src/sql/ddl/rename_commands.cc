@@ -27,7 +27,9 @@ Task<> store_table(SchemaContext& context, Table table) {
 Task<> rename_index(SchemaContext& context, Table table, std::string_view name) {
   const char* new_name = context.get_node().rename_stmt->newname;
   context.check_new_relation(context.get_catalog().make_sibling_name(table.name, new_name), false);
-  std::ranges::find(table.indexes, name, &Index::name)->name = new_name;
+  Index& index = *std::ranges::find(table.indexes, name, &Index::name);
+  if (index.is_constraint) check_new_constraint_name(table, new_name);
+  index.name = new_name;
   return store_table(context, std::move(table));
 }
 
@@ -162,10 +164,7 @@ Task<> rename_constraint(SchemaContext& context) {
     throw_error(error_code::undefined_object, R"(constraint "{}" for table "{}" does not exist)",
                 name, table.name);
   }
-  if (table.has_constraint(node.newname)) {
-    throw_error(error_code::duplicate_object, R"(constraint "{}" for relation "{}" already exists)",
-                node.newname, table.name);
-  }
+  check_new_constraint_name(table, node.newname);
   for (CheckConstraint& check : table.checks) {
     if (check.name == name && check.domain_name.empty()) check.name = node.newname;
   }

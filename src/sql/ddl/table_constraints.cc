@@ -83,7 +83,7 @@ void TableEditor::add_check(const PgQuery__Constraint& constraint) {
 
 void TableEditor::insert_check(CheckConstraint check) {
   Table& table = edit_.table;
-  check_new_constraint(check.name);
+  check_new_constraint_name(edit_.table, check.name);
   const auto follows = [&](const CheckConstraint& other) {
     return other.domain_name.empty() && other.name > check.name;
   };
@@ -99,15 +99,15 @@ void TableEditor::add_foreign_key(const PgQuery__Constraint& constraint,
       column ? std::vector{*column}
              : resolve_columns(table, get_strings({constraint.fk_attrs, constraint.n_fk_attrs})));
   key.name = is_set(constraint.conname) ? constraint.conname : generate_name(key.columns, "fkey");
-  check_new_constraint(key.name);
+  check_new_constraint_name(edit_.table, key.name);
   if (!key.is_not_valid) edit_.unvalidated_key_ids.push_back(key.id);
   table.foreign_keys.push_back(std::move(key));
 }
 
-void TableEditor::check_new_constraint(std::string_view name) const {
-  if (!edit_.table.has_constraint(name)) return;
+void check_new_constraint_name(const Table& table, std::string_view name) {
+  if (!table.has_constraint(name)) return;
   throw_error(error_code::duplicate_object, R"(constraint "{}" for relation "{}" already exists)",
-              name, edit_.table.name);
+              name, table.name);
 }
 
 void TableEditor::check_constraint_exists(std::string_view name) const {
@@ -192,12 +192,12 @@ void TableEditor::adopt_index(const PgQuery__Constraint& constraint) {
                 name);
   }
   if (is_set(constraint.conname) && constraint.conname != name) {
-    if (is_name_used(constraint.conname))
+    if (is_relation_name_used(constraint.conname))
       throw_error(error_code::duplicate_table, "relation \"{}\" already exists",
                   constraint.conname);
     index->name = constraint.conname;
   }
-  check_new_constraint(index->name);
+  check_new_constraint_name(edit_.table, index->name);
   if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY) {
     prepare_primary_key(index->columns);
     index->is_primary = true;
@@ -232,8 +232,10 @@ void TableEditor::add_index(IndexDefinition definition) {
     const std::string_view suffix =
         definition.is_exclusion ? "excl" : (definition.is_constraint ? "key" : "idx");
     definition.name = generate_name(columns, suffix, definition.expressions);
-  } else if (is_name_used(definition.name)) {
+  } else if (is_relation_name_used(definition.name)) {
     throw_error(error_code::duplicate_table, "relation \"{}\" already exists", definition.name);
+  } else if (definition.is_constraint) {
+    check_new_constraint_name(edit_.table, definition.name);
   }
   check_key_types(definition);
   if (!table.indexes.empty()) place_unique_key(definition);
@@ -340,13 +342,11 @@ TableEdit TableEditor::take_edit() {
   return std::move(edit_);
 }
 
-bool TableEditor::is_name_used(std::string_view name) const {
+bool TableEditor::is_relation_name_used(std::string_view name) const {
   const Table& table = edit_.table;
   const std::string stored_name = context_.get_catalog().make_sibling_name(table.name, name);
-  if (stored_name == table.name || std::ranges::count(table.indexes, name, &Index::name) != 0 ||
-      table.has_constraint(name)) {
+  if (stored_name == table.name || std::ranges::count(table.indexes, name, &Index::name) != 0)
     return true;
-  }
   // The catalog still has the indexes that this edit has dropped.
   const std::shared_ptr<const Table> owner = context_.get_catalog().find_indexed_table(stored_name);
   return context_.has_relation(stored_name) && (owner == nullptr || owner->id != table.id);
@@ -373,7 +373,7 @@ std::string TableEditor::generate_name(std::span<const std::uint32_t> columns,
   }
   const std::string_view table_name = context_.get_catalog().split_name(edit_.table.name).name;
   std::string name = join_name(table_name, column_names, suffix);
-  for (int number = 1; is_name_used(name); ++number)
+  for (int number = 1; is_relation_name_used(name) || edit_.table.has_constraint(name); ++number)
     name = join_name(table_name, column_names, fmt::format("{}{}", suffix, number));
   return name;
 }

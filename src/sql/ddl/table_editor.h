@@ -105,13 +105,12 @@ class TableEditor {
   void check_expiry() const;
   void check_key_types(const Index& index) const;
   void place_unique_key(Index& index);
-  void check_new_constraint(std::string_view name) const;
   void check_constraint_exists(std::string_view name) const;
   void add_key(const PgQuery__Constraint& constraint, std::optional<std::uint32_t> column);
   void adopt_index(const PgQuery__Constraint& constraint);  // For USING INDEX.
   void prepare_primary_key(std::span<const std::uint32_t> columns);
   void apply_column_constraint(const PgQuery__Constraint& constraint, std::uint32_t column);
-  bool is_name_used(std::string_view name) const;
+  bool is_relation_name_used(std::string_view name) const;
   // Returns a name such as bookings_price_check, with a number if that is in use.
   std::string generate_name(std::span<const std::uint32_t> columns, std::string_view suffix,
                             std::span<const StoredExpression> expressions = {}) const;
@@ -121,6 +120,12 @@ class TableEditor {
   TableEdit edit_;
 };
 
+// True if existing rows cannot share one value of `default_value`.
+inline bool differs_for_each_row(const Expression& default_value) {
+  return is_volatile(default_value) || reads_clock(default_value);
+}
+
+void check_new_constraint_name(const Table& table, std::string_view name);  // Throws Error.
 RowValidation make_check_validation(const Table& table, const CheckConstraint& check);
 RowValidation make_not_null_validation(const Table& table, std::uint32_t position);
 

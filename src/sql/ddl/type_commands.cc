@@ -104,6 +104,7 @@ void refresh_expression_texts(Catalog catalog, const UserType& type, Table& tabl
     for (auto& [value, text] : index.expressions) refresh_text(value, text);
     if (index.predicate) refresh_text(index.predicate->value, index.predicate->text);
   }
+  if (table.expiry) refresh_text(table.expiry->value, table.expiry->text);
 }
 
 // Stores `updated` in place of `original`, also in every descriptor that has a copy of it.
@@ -160,12 +161,24 @@ Task<> replace_type(SchemaContext& context, const UserType& original, const User
   return context.apply_change(context.get_session(), std::move(change));
 }
 
-// Views and routines are stored as text, which cannot follow a new name.
+// Views, routines and the defaults that call one are stored as text, which cannot follow a new
+// name.
 void refuse_if_stored_text(const Catalog& catalog, std::string_view action,
                            absl::FunctionRef<bool(const Node&, const NameBindings&)> is_affected) {
   for (const auto& [name, view] : catalog.get_views()) {
     refuse_if(is_affected(*parse_query(view->definition).front().node, view->bindings),
               fmt::format("{} that view \"{}\" names", action, name));
+  }
+  for (const auto& [name, table] : catalog.get_tables()) {
+    for (const Column& column : table->columns) {
+      // Only the parameter of a routine can give a literal of such a default a user's type.
+      if (!column.has_text_default() || !column.default_bindings ||
+          column.default_bindings->routines.empty())
+        continue;
+      refuse_if(is_affected(*parse_stored_text(column.default_text).node, *column.default_bindings),
+                fmt::format(R"({} that the default of column "{}" of table "{}" names)", action,
+                            column.name, name));
+    }
   }
   for (const auto& [name, routine] : catalog.get_routines()) {
     // A body in the form AS '...' is bound for each call, but its default arguments are not.

@@ -56,15 +56,16 @@ class Inserter {
 
   // Returns the primary key of a row with which ON CONFLICT applies to `row`.
   std::optional<std::string> find_conflict(const Row& row, bool is_key_used) {
-    if (is_key_used && is_arbiter(run_.definition, 0)) return key_;
+    if (is_key_used && is_arbiter(run_.table, run_.definition, 0)) return key_;
     std::string entry_key;
     for (std::uint32_t position = 1; position < run_.table.indexes.size(); ++position) {
       const Index& index = run_.table.indexes[position];
-      if (index.is_exclusion && is_arbiter(run_.definition, position)) {
+      if (index.is_exclusion && is_arbiter(run_.table, run_.definition, position)) {
         if (auto other_key = writer_.find_exclusion_conflict(index, row)) return other_key;
       }
-      if (index.is_unique && is_arbiter(run_.definition, position) && has_index_entry(index, row) &&
-          encode_key(index, row, entry_key) && read_unique_key(entry_key)) {
+      if (index.is_unique && is_arbiter(run_.table, run_.definition, position) &&
+          has_index_entry(index, row) && encode_key(index, row, entry_key) &&
+          read_unique_key(entry_key)) {
         return get_primary_key_of_entry(run_.table, buffer_);
       }
     }

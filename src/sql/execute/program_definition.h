@@ -78,10 +78,13 @@ struct ProgramDefinition {
   bool reports_whole_rows = false;  // It reports each change with all columns, for AFTER triggers.
 };
 
-// True if ON CONFLICT applies to the unique index at `position`.
-inline bool is_arbiter(const ProgramDefinition& definition, std::uint32_t position) {
-  return definition.conflict_index_positions.empty() ||
-         std::ranges::binary_search(definition.conflict_index_positions, position);
+// True if ON CONFLICT applies to the unique index at `position`. One that is being built may never
+// exist, so no row is skipped for it.
+inline bool is_arbiter(const Table& table, const ProgramDefinition& definition,
+                       std::uint32_t position) {
+  return definition.conflict_index_positions.empty()
+             ? table.indexes[position].state != IndexState::building
+             : std::ranges::binary_search(definition.conflict_index_positions, position);
 }
 
 // True if the program's scan ends once the result has `limit` rows.

@@ -84,6 +84,7 @@ void ShadowWriter::copy_rows(const kv::KeyRange& range, std::span<const KeyValue
                         copied_keys.emplace_back(get_index_entry_value(key));
                         return true;
                       });
+  const bool advances_clock = std::ranges::any_of(shadow_.values, reads_clock);
   Row row(source_.table.columns.size());
   for (const auto& [key, encoded_row] : rows) {
     if (std::ranges::binary_search(copied_keys, get_index_entry_value(key))) continue;
@@ -91,6 +92,8 @@ void ShadowWriter::copy_rows(const kv::KeyRange& range, std::span<const KeyValue
     try {
       convert_row(row);
       insert_copy(key);
+      // As with ProgramDefinition::advances_clock, each row has its own clock_timestamp().
+      if (advances_clock) ++run_.arguments.environment.elapsed_microseconds;
     } catch (Error& error) {
       add_row_detail(error, source_.table, row, shadow_.input_columns,
                      shadow_.environment.time_zone);

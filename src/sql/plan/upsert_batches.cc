@@ -89,7 +89,8 @@ UpsertPlan::UpsertPlan(const Program& insert_program, const WriteCompletion::Tab
   const ProgramDefinition& definition = program.get_definition();
   if (completion == nullptr || definition.conflict_action == ConflictAction::fail) return;
   for (const GlobalKeyPlan& key : completion->global_keys) {
-    if (is_arbiter(definition, key.get_index_position())) global_arbiters.push_back(&key);
+    if (is_arbiter(program.get_table(), definition, key.get_index_position()))
+      global_arbiters.push_back(&key);
   }
   if (definition.assignments.empty()) return;
 

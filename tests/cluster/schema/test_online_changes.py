@@ -233,7 +233,7 @@ def test_chunk_locks_its_rows_before_their_copies(start_cluster):
         change = start_call(try_statement, connection,
                             "ALTER TABLE tickets ALTER price TYPE text USING price || ''")
         wait_until(lambda: change.done() or observer.execute(
-            "SELECT FROM interlock_jobs WHERE state = 'running'").rowcount)
+            "SELECT 1 FROM interlock_jobs WHERE state = 'running'").rowcount)
         try_statement(writer, "BEGIN; SELECT FROM tickets WHERE site = 1 AND id = 48 FOR UPDATE")
         waits = wait_until(lambda: change.done() or observer.execute(
             "SELECT key, locks_held FROM interlock_lock_waits WHERE table_name = 'tickets'"
@@ -290,7 +290,7 @@ def test_replica_follows_rewrites_from_any_moment(start_cluster, postgresql):
                 connection.execute("SET interlock.job_step_rows = 10")
                 change = start_call(try_statement, connection, f"ALTER TABLE tickets {actions}")
         assert fetch_value(replica, PRICE_TYPE) == "integer"
-        assert not replica.execute("SELECT FROM pg_tables WHERE tablename ~ '_rewrite_'").rowcount
+        assert not replica.execute("SELECT 1 FROM pg_tables WHERE tablename ~ '_rewrite_'").rowcount
 
 
 def test_restored_backup_finishes_the_change(start_cluster, tmp_path):
@@ -306,3 +306,31 @@ def test_restored_backup_finishes_the_change(start_cluster, tmp_path):
     wait_until(lambda: restored.execute("SELECT state FROM interlock_jobs") == [("succeeded",)], 60)
     assert restored.execute(PRICE_TYPE) == [("integer",)]
     assert read_tickets(restored.connect()) == rows
+
+
+@pytest.mark.parametrize("step_row_count, job_count", [(100, 1), (5000, 0)])
+def test_each_row_has_its_own_clock_time(start_cluster, step_row_count, job_count):
+    connection = start_cluster().connect()
+    connection.execute("CREATE TABLE events (id integer PRIMARY KEY);"
+                       "INSERT INTO events SELECT generate_series(1, 2000)")
+    connection.execute(f"SET interlock.job_step_rows = {step_row_count}")
+    connection.execute("ALTER TABLE events ADD seen_at timestamptz DEFAULT clock_timestamp()")
+    assert fetch_value(connection, "SELECT count(*) FROM interlock_jobs") == job_count
+    # The 20 chunks may overlap in time.
+    assert fetch_value(connection, "SELECT count(DISTINCT seen_at) FROM events") >= 100
+
+
+@pytest.mark.parametrize("key", ["(site, code)", "(code)"])
+def test_no_row_is_skipped_for_a_key_that_may_never_exist(start_cluster, key):
+    cluster, connection = create_tickets(start_cluster, 600)
+    change, _ = start_slow_change(
+        cluster, connection, f"ALTER TABLE tickets ADD UNIQUE {key}, ADD CHECK (code > 0)")
+    reader, writer = cluster.connect(), cluster.connect()
+    reader.execute("BEGIN READ ONLY DEFERRABLE; LOCK tickets IN ACCESS SHARE MODE")
+    insertion = "INSERT INTO tickets (site, id, code) VALUES (1, {}, 7) ON CONFLICT DO NOTHING"
+    assert writer.execute(insertion.format(-1)).rowcount == 1
+    assert writer.execute(insertion.format(-1)).rowcount == 0
+    assert try_statement(writer, insertion.format(-2)) == "23505"
+    reader.execute("COMMIT")
+    assert change.result() == SUCCESS
+    assert writer.execute(insertion.format(-2)).rowcount == 0
