@@ -2,11 +2,47 @@
 
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
+#include "node/threads.h"
 #include "sql/catalog/keys.h"
 
 namespace interlock::node {
 
-TimePoint MaintenanceService::finish_turn(TimePoint now) {
+namespace {
+
+constexpr std::size_t maintenance_worker_count = 2;
+
+}  // namespace
+
+MaintenanceService::MaintenanceService(ReplicaThread& replica, const NodeOptions& options)
+    : replica_(replica),
+      administrator_name_(options.config.administrator_name),
+      gateway_(loop_, replica, options),
+      workers_(maintenance_worker_count, WorkerPool::Priority::background) {
+  gateway_.mark_as_maintenance();
+}
+
+void MaintenanceService::start() {
+  thread_ = start_thread("maintenance", [this] { loop_.run([this] { return finish_turn(); }); });
+}
+
+void MaintenanceService::stop() {
+  if (!thread_.joinable()) return;
+  loop_.post([this] { loop_.stop(); });
+  thread_.join();
+}
+
+void MaintenanceService::run_on_worker(std::function<void()> work, std::function<void()> on_done) {
+  workers_.add_task([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+    std::exchange(work, nullptr)();
+    loop_.post(std::move(on_done));
+  });
+  workers_.start_tasks();
+}
+
+TimePoint MaintenanceService::finish_turn() {
+  const TimePoint now = net::read_clock();
   if (now >= next_poll_time_) {
     next_poll_time_ = now + sql::SchemaMaintenance::poll_interval;
     poll_replica();
@@ -27,10 +63,15 @@ void MaintenanceService::poll_replica() {
   }
   if (!maintenance_ || term_ != status.raft.term) {
     term_ = status.raft.term;
-    maintenance_.emplace(gateway_.get_service(), replica_.get_query_resources(),
-                         status.repair_term.get_value(), generate_seed(), net::read_clock,
-                         net::read_wall_clock,
-                         [](std::string_view message) { spdlog::info("{}", message); });
+    maintenance_.emplace(
+        gateway_.get_service(), replica_.get_query_resources(), status.repair_term.get_value(),
+        generate_seed(),
+        sql::SchemaMaintenance::Host{
+            .administrator_name = administrator_name_,
+            .get_time = net::read_clock,
+            .get_wall_time = net::read_wall_clock,
+            .log_event = [](std::string_view message) { spdlog::info("{}", message); },
+            .run_on_worker = std::bind_front(&MaintenanceService::run_on_worker, this)});
   }
   replica_.read_local_rows([this](const kv::RowReader& store) {
     scan_changed_jobs(store);

@@ -71,7 +71,7 @@ class Node {
         sql_server_(loop_, replica_, options, settings, tls),
         monitor_(loop_, replica_, sql_server_.get_session_directory(), options, settings, tls,
                  [this] { return get_report(); }),
-        maintenance_(loop_, replica_, options) {}
+        maintenance_(replica_, options) {}
 
   void run() {
     stop_signals_.emplace(loop_, std::vector{SIGTERM, SIGINT}, [this] { start_draining(); });
@@ -80,10 +80,12 @@ class Node {
     replica_.set_status_handler([this] { loop_.post([] {}); });
     replica_.start();
     sql_server_.start();
+    maintenance_.start();
     loop_.run([this] { return finish_turn(); });
     // The replica's last replies must reach the gateways before they stop.
     replica_.stop();
     sql_server_.stop();
+    maintenance_.stop();
   }
 
  private:
@@ -142,9 +144,9 @@ class Node {
     const ReplicaReport report = replica_.get_report();
     if (phase_ == Phase::running) follow_topology(report);
     sql_server_.set_isolated(report.status.is_isolated);
-    const TimePoint deadline = std::min(
-        {sql_server_.finish_turn(now), monitor_.finish_turn(now), maintenance_.finish_turn(now),
-         now + (sql_server_.is_leaving() ? leaving_poll_interval : load_poll_interval)});
+    const TimePoint deadline =
+        std::min({sql_server_.finish_turn(now), monitor_.finish_turn(now),
+                  now + (sql_server_.is_leaving() ? leaving_poll_interval : load_poll_interval)});
     if (phase_ != Phase::draining_clients) return deadline;
     if (now >= drain_deadline_ || sql_server_.get_counters().open_connections == 0) {
       phase_ = Phase::stopping_replica;

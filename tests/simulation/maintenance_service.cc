@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "pgwire/connection.h"
 #include "sql/catalog/keys.h"
 
 namespace interlock::simulation {
@@ -49,10 +50,18 @@ void MaintenanceService::poll_replica() {
     term_ = status.raft.term;
     maintenance_.emplace(
         *gateway_, kv::get_unlimited_resources(), status.repair_term.get_value(),
-        process_.context_.random.draw_bits(), std::bind_front(&MaintenanceService::get_time, this),
-        std::bind_front(&Process::get_wall_time, &process_),
-        std::bind_front(&Process::log_event, &process_), process_.scenario_.list_other_job_types,
-        process_.scenario_.recovery_step_row_count);
+        process_.context_.random.draw_bits(),
+        sql::SchemaMaintenance::Host{
+            .administrator_name = pgwire::ServerOptions().administrator_name,
+            .get_time = std::bind_front(&MaintenanceService::get_time, this),
+            .get_wall_time = std::bind_front(&Process::get_wall_time, &process_),
+            .log_event = std::bind_front(&Process::log_event, &process_),
+            .run_on_worker =
+                [](const std::function<void()>& work, const std::function<void()>& on_done) {
+                  work();
+                  on_done();
+                }},
+        process_.scenario_.list_other_job_types, process_.scenario_.recovery_step_row_count);
   }
   std::vector<sql::KeyValue> rows;
   process_.get_row_store().scan_rows(sql::get_job_range(), kv::ScanOrder::ascending,

@@ -178,7 +178,8 @@ std::string format_orphan_search(const Catalog& catalog, const Table& child, con
         columns.back()));
   }
   return fmt::format(
-      "SELECT {0} FROM {1} child WHERE {5} AND num_nulls({0}) < {2} AND NOT EXISTS (SELECT FROM "
+      "SELECT {0} FROM {1} child WHERE {5} AND pg_catalog.num_nulls({0}) < {2} AND NOT EXISTS "
+      "(SELECT FROM "
       "{3} parent WHERE {4}) LIMIT 1",
       fmt::join(columns, ", "), catalog.format_qualified_name(child.name),
       key.is_match_full ? columns.size() : 1, catalog.format_qualified_name(parent->name),

@@ -11,6 +11,8 @@
 #include "kv/key_space_set.h"
 #include "sql/catalog/pending_change.h"
 #include "sql/execute/range_split.h"
+#include "sql/jobs/job.h"
+#include "sql/jobs/job_scope.h"
 #include "sql/parse/quoting.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/text_format.h"
@@ -74,6 +76,17 @@ Task<SpanList> split_span(JobContext& context, SiteSpan span, std::uint64_t row_
   span.is_chunk = keys.size() < chunk_count;
   parts.push_back(std::move(span));
   co_return parts;
+}
+
+Task<bool> shrink_chunk(JobContext& context, BatchSizer& sizer, SiteSpan chunk, Error error) {
+  if (!BatchSizer::is_caused_by_size(error)) co_return false;
+  SiteOperations operations;
+  operations.push_back(
+      {chunk.site, make_range_split_operation({chunk.span.begin, chunk.span.end},
+                                              {max_step_row_count, max_chunk_byte_count, 1})});
+  const OperationResults results = co_await context.run_transaction(std::move(operations));
+  const RangeSplit split = decode_range_split(results.front());
+  co_return sizer.record_failure(error, split.row_count);
 }
 
 void encode_span(const SiteSpan& span, proto::IndexJob::Span& encoded) {
@@ -169,12 +182,12 @@ std::string format_key_condition(const Table& table, std::span<const Row> keys) 
   return fmt::format("({})", fmt::join(terms, " OR "));
 }
 
-proto::JobStatement make_job_statement(std::string_view text, const std::string& role,
-                                       const SearchPath& search_path, Environment& environment) {
+proto::JobStatement make_job_statement(StatementContext& session, std::string_view text,
+                                       const std::string& role, const Catalog& catalog) {
+  Environment& environment = session.get_environment();
   proto::JobStatement statement;
   statement.set_text(std::string(text));
-  statement.set_role(role);
-  for (const std::string& schema : search_path) statement.add_search_path(schema);
+  record_job_scope(session, role, catalog, statement);
   encode_environment(FixedEnvironment::copy_from(environment), *statement.mutable_environment());
   for (const std::uint64_t word : environment.draw_secret_bits())
     append_big_endian(*statement.mutable_secret_key(), word, sizeof(word));
@@ -189,12 +202,6 @@ Environment make_job_environment(JobContext& context, const proto::JobStatement&
   environment.elapsed_microseconds = 0;
   statement.secret_key().copy(environment.secret_key.data(), environment.secret_key.size());
   return environment;
-}
-
-std::shared_ptr<const Catalog> make_job_catalog(Catalog catalog,
-                                                const proto::JobStatement& statement) {
-  catalog.set_search_path({statement.search_path().begin(), statement.search_path().end()});
-  return std::make_shared<const Catalog>(std::move(catalog));
 }
 
 std::string describe_job_statement(std::string_view text) {

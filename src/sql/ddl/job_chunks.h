@@ -7,6 +7,7 @@
 
 #include "proto/online_change.pb.h"
 #include "sql/ddl/backfill.h"
+#include "sql/jobs/batch_sizer.h"
 #include "sql/jobs/job_context.h"
 
 // What the jobs that run a client's statement on a whole table have in common. They visit it in
@@ -29,6 +30,10 @@ std::uint32_t limit_chunk_rows(std::uint32_t row_count, std::span<const Index> i
 Task<SpanList> split_span(JobContext& context, SiteSpan span, std::uint64_t row_count,
                           std::uint64_t chunk_count);
 
+// Tells `sizer` that `chunk` has failed with `error`. Returns true if it should be split again.
+// Throws Error.
+Task<bool> shrink_chunk(JobContext& context, BatchSizer& sizer, SiteSpan chunk, Error error);
+
 void encode_span(const SiteSpan& span, proto::IndexJob::Span& encoded);
 SiteSpan decode_span(const proto::IndexJob::Span& encoded);
 
@@ -40,13 +45,11 @@ std::string format_chunk_condition(const Table& table, const SiteSpan& chunk);
 // Likewise, for the rows with `keys`, which are values of its primary key.
 std::string format_key_condition(const Table& table, std::span<const Row> keys);
 
-proto::JobStatement make_job_statement(std::string_view text, const std::string& role,
-                                       const SearchPath& search_path, Environment& environment);
+// `catalog` has the search path of `session`. Throws Error.
+proto::JobStatement make_job_statement(StatementContext& session, std::string_view text,
+                                       const std::string& role, const Catalog& catalog);
 // Returns the environment of `statement`, with a new random state. Throws Error.
 Environment make_job_environment(JobContext& context, const proto::JobStatement& statement);
-// Returns `catalog` with the search path of `statement`.
-std::shared_ptr<const Catalog> make_job_catalog(Catalog catalog,
-                                                const proto::JobStatement& statement);
 // Returns the start of `text`, as a job's description.
 std::string describe_job_statement(std::string_view text);
 

@@ -51,8 +51,8 @@ Task<bool> is_large_table(StatementContext& session, const Table& table) {
 std::string make_initial_job_progress(SchemaContext& context) {
   proto::OnlineChangeJob job;
   *job.mutable_statement() =
-      make_job_statement(context.get_text(), context.get_role(), context.get_search_path(),
-                         context.get_session().get_environment());
+      make_job_statement(context.get_session(), context.get_text(), context.get_role(),
+                         context.get_bind_context().catalog);
   for (const std::uint64_t id : context.get_drawn_ids()) job.mutable_statement()->add_drawn_ids(id);
   return serialize_message(job);
 }

@@ -19,6 +19,7 @@
 #include "sql/ddl/schema_statement.h"
 #include "sql/execute/advisory_lock.h"
 #include "sql/execute/raw_operations.h"
+#include "sql/jobs/job_scope.h"
 #include "sql/jobs/job_store.h"
 #include "sql/types/row_encoding.h"
 
@@ -160,7 +161,20 @@ class OnlineChangeJob final : public Job {
   Task<SpanList> run_chunk(JobSteps& steps, PassRunner& runner, SiteSpan chunk,
                            std::uint64_t earlier_row_count) {
     co_await steps.delay_chunk(earlier_row_count);
-    std::vector<KeySpan> remainders = co_await runner.run_chunk(chunk);
+    std::vector<KeySpan> remainders;
+    std::optional<Error> failure;
+    try {
+      remainders = co_await runner.run_chunk(chunk);
+    } catch (const Error& error) {
+      failure = error;
+    }
+    if (failure) {
+      const bool is_divisible = co_await shrink_chunk(context_, sizer_, chunk, *failure);
+      if (!is_divisible) throw *failure;
+      chunk.is_chunk = false;
+      co_return SpanList{std::move(chunk)};
+    }
+    sizer_.record_success(/*round_count=*/1);
     job_.set_visited_chunk_count(job_.visited_chunk_count() + 1);
     SpanList parts;
     for (KeySpan& span : remainders) parts.push_back({chunk.site, std::move(span), true});
@@ -175,7 +189,7 @@ class OnlineChangeJob final : public Job {
     std::size_t chunk_count = pass.kind == OnlinePass::Kind::local
                                   ? max_site_chunk_count
                                   : get_query_chunk_count(spans_by_site.size());
-    std::uint32_t row_count = steps.get_step_row_count();
+    std::uint32_t row_count = sizer_.limit_row_count(steps.get_step_row_count());
     if (pass.kind == OnlinePass::Kind::local)
       row_count = limit_chunk_rows(row_count, list_filled_indexes(*table_));
     if (pass.kind == OnlinePass::Kind::global_key || pass.kind == OnlinePass::Kind::moved_rows) {
@@ -304,10 +318,10 @@ class OnlineChangeJob final : public Job {
     const proto::JobStatement& statement = job_.statement();
     CatalogChange removal{.version = catalog_->get_version()};
     removal.put_table(remove_pending_change(*table_));
-    const auto catalog = make_job_catalog(catalog_->apply_change(removal), statement);
     const ParsedStatement parsed = parse_query(statement.text()).front();
-    const PrepareEnvironment environment{
-        .catalog = catalog, .system_objects = &system_objects_, .role = statement.role()};
+    const PrepareEnvironment environment = restore_job_scope(
+        context_, system_objects_, std::make_shared<const Catalog>(catalog_->apply_change(removal)),
+        statement);
     SchemaContext schema(transaction, parsed, environment);
     std::optional<TableEdit> edit;
     schema.start_replay({statement.drawn_ids().begin(), statement.drawn_ids().end()},
@@ -346,6 +360,7 @@ class OnlineChangeJob final : public Job {
   LeaderJobContext& context_;
   const SystemObjects& system_objects_;
   proto::OnlineChangeJob job_;
+  BatchSizer sizer_;
   std::shared_ptr<const Catalog> catalog_;
   std::shared_ptr<const Table> table_;  // In `catalog_`. Null once its pending change is gone.
 };

@@ -89,8 +89,7 @@ class PartitionedWrite final : public Statement {
   std::string make_progress(StatementContext& session, const Row& parameters) const {
     proto::PartitionedWriteJob job;
     *job.mutable_statement() =
-        make_job_statement(parsed_.text, environment_.role.value(),
-                           environment_.catalog->get_search_path(), session.get_environment());
+        make_job_statement(session, parsed_.text, environment_.role.value(), *environment_.catalog);
     for (const Type type : description_.parameter_types)
       encode_type(type, *job.add_parameter_types());
     append_row(*job.mutable_parameters(), parameters);
@@ -170,8 +169,9 @@ std::shared_ptr<const Statement> prepare_partitioned_write(ParsedStatement parse
             "a view as the first table of a partitioned INSERT");
   std::shared_ptr<const Table> table = context.get_table(*syntax.divided);
   // This reports the errors that each chunk would have.
-  environment.target_range = {table->id, make_constant(Value(true), TypeId::boolean)};
-  prepare_chunk_statement(parsed, environment, description.parameter_types);
+  environment.target_range = {table->id, make_constant(Value(true), TypeId::boolean),
+                              /*is_partition=*/true};
+  prepare_checked_statement(parsed, environment, description.parameter_types);
   return std::make_shared<PartitionedWrite>(std::move(parsed), description, std::move(environment),
                                             std::move(table));
 }

@@ -2,6 +2,8 @@
 
 #include <memory>
 #include <span>
+#include <string>
+#include <vector>
 
 #include "sql/jobs/job.h"
 
@@ -15,13 +17,24 @@
 namespace interlock::sql {
 
 // As prepare_statement(), and checks the privileges of `environment.role`. Throws Error.
-std::shared_ptr<const Statement> prepare_chunk_statement(const ParsedStatement& parsed,
-                                                         const PrepareEnvironment& environment,
-                                                         std::span<const Type> parameter_types);
+std::shared_ptr<const Statement> prepare_checked_statement(const ParsedStatement& parsed,
+                                                           const PrepareEnvironment& environment,
+                                                           std::span<const Type> parameter_types);
 
-// `condition` is SQL over `table`, which has no hidden columns. Throws Error.
-TargetRange bind_target_range(const Catalog& catalog, const SystemObjects& system_objects,
-                              const Table& table, std::string_view condition);
+// A write of some rows of a table.
+struct ChunkStatement {
+  ParsedStatement parsed;
+  std::vector<Type> parameter_types;
+  PrepareEnvironment scope;            // From sql/jobs/job_scope.h.
+  std::shared_ptr<const Table> table;  // From reveal_hidden_columns().
+  std::string condition;               // SQL over `table`, whose names need no search path.
+  bool is_partition = false;           // See TargetRange.
+};
+
+// As prepare_checked_statement(), but on a worker, because a user's SQL can take any time.
+Task<std::shared_ptr<const Statement>> prepare_chunk_statement(LeaderJobContext& context,
+                                                               ChunkStatement chunk);
+
 // Runs `statement` and its deferred checks, and returns its row count. Fails with stale_catalog
 // unless `catalog` is current. Throws Error.
 Task<std::uint64_t> run_chunk_statement(JobTransaction& transaction,

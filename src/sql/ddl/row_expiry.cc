@@ -13,14 +13,18 @@
 #include "base/serialization.h"
 #include "proto/catalog.pb.h"
 #include "sql/catalog/expression_text.h"
+#include "sql/catalog/keys.h"
 #include "sql/catalog/role_privileges.h"
 #include "sql/ddl/job_chunks.h"
 #include "sql/ddl/partitioned_write_job.h"
+#include "sql/execute/raw_operations.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/jobs/job_scope.h"
 #include "sql/jobs/pacing.h"
 #include "sql/parse/quoting.h"
+#include "sql/plan/work_limit.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -31,7 +35,11 @@ constexpr std::size_t max_expired_batch_size = 1000;
 constexpr std::uint64_t max_searched_row_count = 50'000;  // In one query without an index.
 // A pass pauses for one interval whenever this many more deletions of single rows have failed.
 constexpr std::size_t max_failed_deletion_count = 1000;
-constexpr std::size_t max_conflict_count = 100;  // A pass ends after this many aborted deletions.
+// Passes start in groups, so that those of many small tables do not all overlap.
+constexpr std::size_t pass_start_group_size = 50;
+constexpr Duration pass_start_pause = 20ms;
+constexpr Duration evaluation_slice = 10ms;
+constexpr kv::Work max_row_evaluation_work = 2s;
 
 constexpr std::chrono::hours westernmost_zone_offset{12};
 
@@ -80,29 +88,76 @@ std::string format_index_bound(const Catalog& catalog, const Table& table) {
                      format_type(column.type.id));
 }
 
+// Returns the catalog in which the passes of a database search. The expiring tables have no hidden
+// columns there, and no user's routine can overload a function of a query.
+std::shared_ptr<const Catalog> make_search_catalog(const Catalog& catalog) {
+  CatalogChange change{.version = catalog.get_version()};
+  for (const auto& [name, table] : catalog.get_tables()) {
+    if (table->expiry && std::ranges::any_of(table->columns, &Column::is_hidden))
+      change.put_table(reveal_hidden_columns(*table));
+  }
+  Catalog search_catalog = catalog.apply_change(change);
+  search_catalog.set_search_path({});
+  return std::make_shared<const Catalog>(std::move(search_catalog));
+}
+
+// Evaluates the expression for each row by itself, so that its failure for one does not affect the
+// others. A worker runs its slices.
+struct ExpiryEvaluation {
+  void run_slice(kv::QueryResources& resources) {
+    const std::int64_t start_time = environment.clock();
+    while (next_index < rows.size() &&
+           Duration(environment.clock() - start_time) < evaluation_slice) {
+      Row& row = rows[next_index++];
+      for (std::size_t index = key_size; index < columns.size(); ++index)
+        values[columns[index]] = std::move(row[index]);
+      row.resize(key_size);
+      try {
+        const ScopedWorkLimit limit(max_row_evaluation_work, environment, resources);
+        const Value time =
+            evaluate_expression(expiry_time, {.columns = values, .environment = environment});
+        if (!time.is_null() && time.get_integer() <= max_time)
+          expired_keys.push_back(std::move(row));
+      } catch (const Error& error) {
+        if (!failure) failure = error;
+      }
+    }
+  }
+
+  Expression expiry_time;
+  std::vector<std::uint32_t> columns;  // Of `rows`: the key, and then those of `expiry_time`.
+  std::size_t key_size = 0;
+  Row values;  // One for each column of the table.
+  Environment environment;
+  std::int64_t max_time = 0;
+  std::vector<Row> rows;
+  std::size_t next_index = 0;
+  std::vector<Row> expired_keys;
+  std::optional<Error> failure;  // The first.
+};
+
 // One visit of a table's rows at the leader's site. It searches snapshots, so it locks only the
 // rows that it deletes. The tasks throw Error.
 class ExpiryPass {
  public:
   ExpiryPass(LeaderJobContext& context, const SystemObjects& system_objects,
-             std::shared_ptr<const Catalog> catalog, const Table& table,
+             std::shared_ptr<const Catalog> catalog, std::shared_ptr<const Catalog> search_catalog,
+             const Table& table, BatchSizer& sizer,
              std::function<void(const Error&)> report_failure)
       : context_(context),
         report_failure_(std::move(report_failure)),
         system_objects_(system_objects),
         catalog_(std::move(catalog)),
-        table_(reveal_hidden_columns(table)),
-        is_expired_(fmt::format(
-            "({}) <= now() - interval '{} hours'",
-            format_expression(*catalog_, table.expiry->value, table.expiry->text, table, false),
-            get_expiry_delay(table) / 1h)) {
-    CatalogChange change{.version = catalog_->get_version()};
-    change.put_table(table_);
-    search_catalog_ = std::make_shared<const Catalog>(catalog_->apply_change(change));
-  }
+        search_catalog_(std::move(search_catalog)),
+        table_(*search_catalog_->find_table(table.name)),
+        is_expired_(fmt::format("({}) <= now() - interval '{} hours'",
+                                format_expression(*search_catalog_, table.expiry->value,
+                                                  table.expiry->text, table, false),
+                                get_expiry_delay(table) / 1h)),
+        sizer_(sizer) {}
 
   Task<> expire_rows(SiteSpan span) {
-    if (const std::string bound = format_index_bound(*catalog_, table_); !bound.empty()) {
+    if (const std::string bound = format_index_bound(*search_catalog_, table_); !bound.empty()) {
       const bool is_complete = co_await expire_matches(
           fmt::format("{} AND {}", format_chunk_condition(table_, span), bound));
       if (is_complete) co_return;
@@ -154,34 +209,31 @@ class ExpiryPass {
     }
   }
 
-  // Evaluates the expression here, so that its failure for one row does not affect the others.
   Task<> evaluate_chunk(SiteSpan chunk) {
     const std::int64_t start_time = context_.read_clock();
-    const Expression expiry_time =
-        make_cast(table_.expiry->value, TypeId::timestamptz, CastContext::implicit);
-    std::vector<std::uint32_t> columns = table_.get_primary_key().columns;
-    const std::size_t key_size = columns.size();
-    std::ranges::copy(get_used_columns(expiry_time), std::back_inserter(columns));
-    Task<std::vector<Row>> search = select_rows(columns, format_chunk_condition(table_, chunk));
-    std::vector<Row> rows = co_await search;
-    Environment environment = make_environment();
-    const std::int64_t max_time =
-        environment.transaction_timestamp - get_expiry_delay(table_) / 1us;
-    Row values(table_.columns.size());
-    std::vector<Row> keys;
-    for (Row& row : rows) {
-      for (std::size_t index = key_size; index < columns.size(); ++index)
-        values[columns[index]] = std::move(row[index]);
-      row.resize(key_size);
-      try {
-        const Value time =
-            evaluate_expression(expiry_time, {.columns = values, .environment = environment});
-        if (!time.is_null() && time.get_integer() <= max_time) keys.push_back(std::move(row));
-      } catch (const Error& error) {
-        if (!refusal_) refusal_ = error;
-      }
+    const std::vector<std::uint32_t>& key_columns = table_.get_primary_key().columns;
+    const auto evaluation = std::make_shared<ExpiryEvaluation>(ExpiryEvaluation{
+        .expiry_time = make_cast(table_.expiry->value, TypeId::timestamptz, CastContext::implicit),
+        .columns = key_columns,
+        .key_size = key_columns.size(),
+        .values = Row(table_.columns.size()),
+        .environment = make_environment(),
+        .max_time = start_time - get_expiry_delay(table_) / 1us});
+    std::ranges::copy(get_used_columns(evaluation->expiry_time),
+                      std::back_inserter(evaluation->columns));
+    Task<std::vector<Row>> search =
+        select_rows(evaluation->columns, format_chunk_condition(table_, chunk));
+    evaluation->rows = co_await search;
+    while (evaluation->next_index < evaluation->rows.size()) {
+      // It holds no lock, so only each slice has a deadline.
+      const std::unique_ptr<JobTransaction> transaction = context_.begin_transaction();
+      std::function<void()> slice = [evaluation, &resources = transaction->get_query_resources()] {
+        evaluation->run_slice(resources);
+      };
+      co_await transaction->run_on_worker(std::move(slice));
     }
-    co_await delete_batch(keys, start_time);
+    if (!refusal_) refusal_ = evaluation->failure;
+    co_await delete_batch(evaluation->expired_keys, start_time);
   }
 
   Task<std::vector<Row>> select_rows(std::span<const std::uint32_t> columns,
@@ -202,30 +254,50 @@ class ExpiryPass {
 
   // On a busy site, it then sleeps for as long as the batch has taken since `start_time`.
   Task<> delete_batch(std::span<const Row> keys, std::int64_t start_time) {
-    if (!keys.empty()) co_await delete_rows(keys);
+    co_await delete_rows(keys, keys.size());
     if (context_.estimate_commit_rate() >= busy_commit_rate) {
       co_await context_.sleep_for(
           std::clamp<Duration>(Duration(context_.read_clock() - start_time), 0s, 1s));
     }
   }
 
-  // A row that a foreign key, a trigger or a lock protects must not keep the others.
-  Task<> delete_rows(std::span<const Row> keys) {
-    std::optional<Error> failure;
-    try {
-      co_await commit_deletion(keys);
-      co_return;
-    } catch (const Error& error) {
-      if (error.code == error_code::stale_catalog || error.code.starts_with("0A")) throw;
-      failure = error;
+  // Each transaction has at most `max_row_count` of `keys`. A row that a foreign key, a trigger, a
+  // lock or an unreachable site protects must not keep the others.
+  Task<> delete_rows(std::span<const Row> keys, std::uint32_t max_row_count) {
+    while (!keys.empty()) {
+      const std::span<const Row> batch =
+          keys.first(std::min<std::size_t>(keys.size(), sizer_.limit_row_count(max_row_count)));
+      std::optional<Error> failure;
+      try {
+        co_await commit_deletion(batch);
+      } catch (const Error& error) {
+        if (error.code == error_code::stale_catalog || error.code.starts_with("0A")) throw;
+        failure = error;
+      }
+      // The routine that does not end may have been replaced.
+      if (failure && is_deadline_error(*failure)) co_await check_catalog();
+      if (failure && BatchSizer::is_caused_by_size(*failure) &&
+          sizer_.record_failure(*failure, batch.size()))
+        continue;
+      keys = keys.subspan(batch.size());
+      if (!failure) continue;
+      Task<> rest =
+          batch.size() > 1 ? delete_rows(batch, (batch.size() + 1) / 2) : skip_row(*failure);
+      co_await rest;
     }
-    if (is_transient_failure(*failure) && ++conflict_count_ > max_conflict_count) throw *failure;
-    if (keys.size() > 1) {
-      co_await delete_rows(keys.first(keys.size() / 2));
-      co_await delete_rows(keys.subspan(keys.size() / 2));
-      co_return;
-    }
-    if (!refusal_ && !is_transient_failure(*failure)) refusal_ = failure;
+  }
+
+  Task<> check_catalog() {
+    SiteOperations operations;
+    operations.push_back(
+        {context_.get_home_site(), make_check_operation(make_catalog_version_key(),
+                                                        encode_version(catalog_->get_version()))});
+    co_await context_.run_transaction(std::move(operations));
+  }
+
+  Task<> skip_row(Error failure) {
+    if (!refusal_ && (!is_transient_failure(failure) || is_deadline_error(failure)))
+      refusal_ = std::move(failure);
     ++refused_row_count_;
     if (++failed_deletion_count_ % max_failed_deletion_count != 0) co_return;
     if (refusal_) report_failure_(*refusal_);
@@ -234,23 +306,28 @@ class ExpiryPass {
 
   // The statement tests the expiry again, because the row may have changed since the search.
   Task<> commit_deletion(std::span<const Row> keys) {
-    const std::string condition =
-        fmt::format("{} AND {}", format_key_condition(table_, keys), is_expired_);
-    const PrepareEnvironment preparation{
-        .catalog = catalog_,
-        .system_objects = &system_objects_,
-        .role = get_access(*catalog_, identify_object(table_)).owner,
-        .is_nested = true,
-        .target_range = bind_target_range(*catalog_, system_objects_, table_, condition)};
-    const ParsedStatement parsed =
-        parse_query("DELETE FROM " + catalog_->format_qualified_name(table_.name)).front();
-    const std::shared_ptr<const Statement> statement =
-        prepare_chunk_statement(parsed, preparation, {});
+    if (!scope_.catalog) {
+      scope_ = make_role_scope(context_, system_objects_, catalog_,
+                               get_access(*catalog_, identify_object(table_)).owner);
+    }
+    ChunkStatement deletion{
+        .parsed =
+            parse_query("DELETE FROM " + catalog_->format_qualified_name(table_.name)).front(),
+        .scope = scope_,
+        .table = search_catalog_->find_table(table_.name),
+        .condition = fmt::format("{} AND {}", format_key_condition(table_, keys), is_expired_)};
+    Task<std::shared_ptr<const Statement>> planning =
+        prepare_chunk_statement(context_, std::move(deletion));
+    const std::shared_ptr<const Statement> statement = co_await planning;
     Environment environment = make_environment();
     const std::unique_ptr<JobTransaction> transaction = context_.begin_transaction_in(environment);
+    transaction->limit_rounds(sizer_.get_round_limit(keys.size()));
     const std::uint64_t row_count =
-        co_await run_chunk_statement(*transaction, catalog_, statement, Row());
+        co_await run_chunk_statement(*transaction, scope_.catalog, statement, Row());
     co_await transaction->commit_writes();
+    // Fewer rows tell nothing about a larger batch.
+    if (sizer_.limit_row_count(keys.size() + 1) == keys.size())
+      sizer_.record_success(transaction->get_round_count());
     // A trigger can skip a row.
     refused_row_count_ += keys.size() - std::min<std::uint64_t>(row_count, keys.size());
   }
@@ -267,12 +344,13 @@ class ExpiryPass {
   const std::function<void(const Error&)> report_failure_;  // Precedes a pause.
   const SystemObjects& system_objects_;
   const std::shared_ptr<const Catalog> catalog_;
-  const Table table_;  // Without hidden columns.
+  const std::shared_ptr<const Catalog> search_catalog_;
+  const Table& table_;  // In `search_catalog_`.
   const std::string is_expired_;
-  std::shared_ptr<const Catalog> search_catalog_;  // With `table_`.
-  std::size_t refused_row_count_ = 0;              // With those that a trigger has skipped.
+  BatchSizer& sizer_;
+  PrepareEnvironment scope_;           // The owner's. Empty until the first deletion.
+  std::size_t refused_row_count_ = 0;  // With those that a trigger has skipped.
   std::size_t failed_deletion_count_ = 0;
-  std::size_t conflict_count_ = 0;
   std::optional<Error> refusal_;
 };
 
@@ -328,16 +406,27 @@ Task<> RowExpiry::read_catalog() {
   }
   std::erase_if(tables_,
                 [&](const auto& entry) { return !catalog->find_table_by_id(entry.first); });
-  for (const auto& table : catalog->list_cluster_tables()) {
-    if (!table->expiry) continue;
-    Task<>& pass = tables_[table->id].pass;
-    if (pass && !pass.is_done()) continue;
-    pass = expire_table(select_database(catalog, table->database_id), table);
-    pass.start();
+  std::size_t started_count = 0;
+  const std::vector<DatabaseId> databases = catalog->list_database_ids();
+  for (const DatabaseId database : databases) {
+    // A copy of the catalog for each pass would need memory in the square of their number.
+    const std::shared_ptr<const Catalog> selected = select_database(catalog, database);
+    std::shared_ptr<const Catalog> search_catalog;
+    for (const auto& [name, table] : selected->get_tables()) {
+      if (!table->expiry) continue;
+      Task<>& pass = tables_[table->id].pass;
+      if (pass && !pass.is_done()) continue;
+      if (!search_catalog) search_catalog = make_search_catalog(*selected);
+      pass = expire_table(selected, search_catalog, table);
+      pass.start();
+      if (++started_count % pass_start_group_size == 0)
+        co_await context_.sleep_for(pass_start_pause);
+    }
   }
 }
 
 Task<> RowExpiry::expire_table(std::shared_ptr<const Catalog> catalog,
+                               std::shared_ptr<const Catalog> search_catalog,
                                std::shared_ptr<const Table> table) {
   const SiteMap sites = context_.get_site_map(*catalog);
   const SiteId site = context_.get_home_site();
@@ -348,7 +437,8 @@ Task<> RowExpiry::expire_table(std::shared_ptr<const Catalog> catalog,
                                    table->name, error.message));
   };
   try {
-    ExpiryPass pass(context_, system_objects_, catalog, *table, report_failure);
+    ExpiryPass pass(context_, system_objects_, catalog, search_catalog, *table,
+                    tables_[table->id].sizer, report_failure);
     const SpanList spans = get_row_spans(*table, sites);
     for (const SiteSpan& span : spans) {
       if (span.site == site) co_await pass.expire_rows(span);

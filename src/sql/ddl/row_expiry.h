@@ -7,6 +7,7 @@
 #include <string>
 
 #include "kv/row_store.h"
+#include "sql/jobs/batch_sizer.h"
 #include "sql/jobs/job_context.h"
 
 // Deletes the rows whose ttl_expression has passed (docs/large_transactions.md). Each site's leader
@@ -39,10 +40,13 @@ class RowExpiry {
 
  private:
   Task<> read_catalog();
-  Task<> expire_table(std::shared_ptr<const Catalog> catalog, std::shared_ptr<const Table> table);
+  Task<> expire_table(std::shared_ptr<const Catalog> catalog,
+                      std::shared_ptr<const Catalog> search_catalog,
+                      std::shared_ptr<const Table> table);
 
   struct TableState {
     std::string error_message;  // The last that was logged.
+    BatchSizer sizer;
     Task<> pass;
   };
 

@@ -45,8 +45,6 @@ class SchemaContext {
     return make_object_id(stored_name, draw_id());
   }
   const std::vector<std::uint64_t>& get_drawn_ids() const { return drawn_ids_; }
-  // Of the catalog with which the statement began.
-  const SearchPath& get_search_path() const { return bind_context_.catalog.get_search_path(); }
 
   // Makes the statement repeat an earlier execution that drew `ids`, and pass its edit of a table
   // to `receive_edit` instead of applying it.

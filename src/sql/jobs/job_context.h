@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -29,6 +30,9 @@ class JobTransaction : public StatementContext {
   // Makes it read a snapshot, without locks. It then runs one query, and needs no commit. Call it
   // before the first round.
   virtual void use_snapshot() = 0;
+  // Makes it fail with make_round_limit_error() once it has taken over `round_count` rounds, and
+  // over a second.
+  virtual void limit_rounds(std::optional<std::size_t> round_count) = 0;
 
   Task<proto::OperationResult> run_operation(SiteId site, proto::Operation operation);
 };
@@ -82,6 +86,7 @@ class LeaderJobContext : public JobContext {
   std::unique_ptr<JobTransaction> begin_transaction() {
     return begin_transaction_in(get_environment());
   }
+  virtual std::string get_administrator_name() const = 0;  // Of the bootstrap role.
   // Throws Error.
   virtual Task<proto::TextTable> call_site(proto::SiteCall call) = 0;
   virtual void log_event(std::string_view message) = 0;

@@ -52,6 +52,7 @@ class JobDriver final : private JobSteps {
   // Returns nullopt unless the job has ended.
   std::optional<std::uint64_t> get_changed_row_count() const;
   const std::string& get_record() const { return rows_.record; }  // As last read or written.
+  bool is_rolling_back() const;                                   // Likewise.
   bool has_claimed_job() const { return has_claimed_job_; }
 
  private:
@@ -76,7 +77,6 @@ class JobDriver final : private JobSteps {
   void handle_failure(const Error& error);
   void request_rollback(Error reason);
   bool can_roll_back() const;  // False too if a rollback is already requested.
-  bool is_rolling_back() const;
   Outcome get_outcome() const;
   void report_progress();
   bool should_yield();

@@ -1,5 +1,6 @@
 #include "sql/jobs/job_runner.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -29,12 +30,17 @@ JobRunner::JobRunner(LeaderJobContext& context, std::vector<JobType> types)
 }
 
 void JobRunner::observe_jobs(const std::vector<KeyValue>& rows, TimePoint now) {
+  std::map<JobId, JobRows> stored_jobs = group_job_rows(rows);
+  for (const auto& [id, job_rows] : stored_jobs) {
+    // The owner is this leader's own driver, so the next one need not wait for its silence.
+    if (has_missed_cancel(id, job_rows)) jobs_[id] = {job_rows, now - owner_timeout};
+  }
   std::map<JobId, ObservedJob> jobs;
   for (auto& [id, job] : jobs_) {
     if (is_running(job.task)) jobs[id] = std::move(job);
   }
   std::map<JobId, JobRows> finished_jobs;
-  for (auto& [id, job_rows] : group_job_rows(rows)) {
+  for (auto& [id, job_rows] : stored_jobs) {
     if (job_rows.is_finished()) finished_jobs[id] = job_rows;
     if (finished_jobs.contains(id) || jobs.contains(id)) continue;
     const ObservedJob& previous = jobs_[id];
@@ -49,6 +55,16 @@ void JobRunner::observe_jobs(const std::vector<KeyValue>& rows, TimePoint now) {
   if (is_blocked_ || is_running(erasure_)) return;
   erasure_ = erase_expired_jobs(std::move(finished_jobs));
   erasure_.start();
+}
+
+// True if this and the previous observation have the same `rows`, with a rollback that the running
+// driver has not read.
+bool JobRunner::has_missed_cancel(JobId id, const JobRows& rows) {
+  const auto job = jobs_.find(id);
+  const auto driver = drivers_.find(id);
+  return job != jobs_.end() && driver != drivers_.end() &&
+         std::exchange(job->second.rows, rows) == rows && !driver->second->is_rolling_back() &&
+         rows.decode_record().state() == proto::JobRecord::ROLLING_BACK;
 }
 
 Task<> JobRunner::start_required_jobs() {
@@ -95,6 +111,8 @@ Task<bool> JobRunner::take_over_job(const JobType& type, JobId id, JobRows rows)
   const std::unique_ptr<Job> job = type.create_job();
   JobDriver driver(context_, *job, id, JobDriver::Role::leader);
   driver.allow_takeover(std::move(rows));
+  drivers_[id] = &driver;
+  const absl::Cleanup remove_driver = [this, id] { drivers_.erase(id); };
   const JobDriver::Outcome outcome = co_await driver.drive_job();
   if (driver.has_claimed_job() && outcome == JobDriver::Outcome::succeeded)
     context_.log_event(fmt::format("finished {}", name));

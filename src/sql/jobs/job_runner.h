@@ -7,12 +7,14 @@
 #include "base/time.h"
 #include "sql/catalog/job_rows.h"
 #include "sql/jobs/job.h"
+#include "sql/jobs/job_driver.h"
 
 namespace interlock::sql {
 
 // Runs a site's jobs on its leader, for one term.
 //  - At its start it creates the required jobs of each type, in the order of the types.
 //  - It takes over each job that has no owner or a silent one, and drives it to its end.
+//  - It interrupts a driver whose step is too busy to notice a cancel.
 //  - It erases the records of jobs that ended long ago.
 // Not thread-safe. Performs no I/O.
 class JobRunner {
@@ -38,6 +40,7 @@ class JobRunner {
     Task<> task;  // Set while this node drives the job.
   };
 
+  bool has_missed_cancel(JobId id, const JobRows& rows);
   Task<> start_required_jobs();
   Task<> start_required_jobs(const JobType& type);
   // Returns false if the job is still unfinished.
@@ -48,7 +51,8 @@ class JobRunner {
   LeaderJobContext& context_;
   const std::vector<JobType> types_;
   bool is_blocked_ = true;
-  std::map<JobId, ObservedJob> jobs_;  // The unfinished ones.
+  std::map<JobId, const JobDriver*> drivers_;  // Those that are running.
+  std::map<JobId, ObservedJob> jobs_;          // The unfinished ones.
   Task<> erasure_;
   Task<> startup_;
 };

@@ -160,7 +160,9 @@ std::shared_ptr<const Statement> prepare_in_scopes(const ParsedStatement& parsed
       is_explain ? bind_explain_options(*parsed.node->explain_stmt) : ExplainMode::none;
   const Node& node = is_explain ? *parsed.node->explain_stmt->query : *parsed.node;
   BoundQuery query = bind_statement(context, node);
-  if (environment.target_range) restrict_target(query.node, *environment.target_range);
+  if (environment.target_range)
+    restrict_target(*environment.catalog, context.get_plan(), query.node,
+                    *environment.target_range);
   StatementDescription description = describe_statement(context, node, query);
   if (is_explain) {
     description = {

@@ -107,6 +107,8 @@ class Statement {
 struct TargetRange {
   std::uint64_t table_id = 0;
   Expression condition;  // Over the positions of the table's columns.
+  bool is_partition =
+      false;  // The statement also runs for the other ranges, and once for each row.
 };
 
 struct PrepareEnvironment {

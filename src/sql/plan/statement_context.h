@@ -47,6 +47,14 @@ struct SessionScope {
   std::function<void()> restore_settings;  // Undoes later changes. For the gateway's thread.
 };
 
+// The roles through which a session has its privileges, as the catalog stores their names.
+struct SessionIdentity {
+  std::string user;  // Who has logged in.
+  std::uint64_t user_id = 0;
+  std::string session_role;  // Of SET SESSION AUTHORIZATION, or else `user`.
+  std::string current_role;  // Of SET ROLE, or else `session_role`.
+};
+
 // Thrown by StatementContext::lock_schema(). It is no Error, which the statement might handle.
 struct OutdatedSchemaChange {};
 
@@ -131,9 +139,7 @@ class StatementContext : public RoundRunner {
   // Returns the writes of other statements since the last call. Requires has_cursor().
   virtual WriteFootprint take_cursor_footprint() { return {}; }
   // See sql/plan/numbered_statements.h.
-  virtual std::uint64_t allocate_statement_number(bool /*is_cursor*/) {
-    throw Error(error_code::internal_error, "the transaction has no statement numbers");
-  }
+  virtual std::uint64_t allocate_statement_number(bool is_cursor) = 0;
   // Returns how many rows the client fetches, or 0 for all. Only for a statement that has
   // StatementDescription::writes_for_each_row.
   virtual std::size_t take_row_limit() { return 0; }
@@ -181,6 +187,9 @@ class StatementContext : public RoundRunner {
     co_return;
   }
   virtual std::uint32_t get_process_id() const { return 0; }
+  virtual SessionIdentity get_session_identity() {
+    throw Error(error_code::feature_not_supported, "a job cannot start another job");
+  }
   virtual std::string get_user_name() const { return {}; }            // Who has logged in.
   virtual std::uint32_t get_job_step_row_count() const { return 0; }  // interlock.job_step_rows.
 

@@ -32,6 +32,7 @@ class Authorization {
 
   // The user who logged in.
   const std::string& get_user_name() const { return user_name_; }
+  std::uint64_t get_user_id() const { return user_id_; }
   std::string get_session_role_name() { return get_identity().session_role_name; }
   std::string get_current_role_name();
   // Returns public_role if the catalog lacks the user who logged in.

@@ -9,13 +9,17 @@
 #include <vector>
 
 #include "base/future.h"
+#include "sql/jobs/batch_sizer.h"
 #include "sql/parse/nodes.h"
 #include "sql/plan/deferred_checks.h"
 #include "sql/session/merged_round.h"
+#include "sql/session/statement_numbers.h"
 #include "sql/session/system_catalog.h"
 
 namespace interlock::sql {
 namespace {
+
+constexpr Duration min_limited_duration = 1s;  // See JobTransaction::limit_rounds().
 
 [[noreturn]] void throw_session_required() {
   throw_unsupported("a statement that needs a client's session");
@@ -32,6 +36,9 @@ class BackgroundTransaction final : public JobTransaction {
         transaction_(transactions.begin_transaction(/*session_id=*/0)) {}
 
   Task<OperationResults> run_operations(SiteOperations operations, Continuation) override {
+    if (++round_count_ > round_limit_ && get_elapsed_time() > min_limited_duration)
+      throw make_round_limit_error();
+    statement_numbers_.annotate_writes(operations, first_number_.get());
     MergedRound merged;
     const MergedRound::Range range = merged.add_operations(operations);
     Task<proto::RoundResult> round = run_round(merged.take_round());
@@ -62,8 +69,22 @@ class BackgroundTransaction final : public JobTransaction {
   void raise_priority() override { requests_priority_ = true; }
   void use_snapshot() override { uses_snapshot_ = true; }
 
+  void limit_rounds(std::optional<std::size_t> round_count) override {
+    round_limit_ = round_count.value_or(SIZE_MAX);
+  }
+  std::size_t get_round_count() const override { return round_count_; }
+
+  // A round would report the deadline, but an endless routine sends none.
   Task<> run_on_worker(std::function<void()> slice) override {
-    return context_.run_on_worker(std::move(slice));
+    if (get_elapsed_time() > kv::transaction_timeout) throw kv::make_deadline_error();
+    co_await context_.run_on_worker(std::move(slice));
+  }
+
+  std::uint64_t allocate_statement_number(bool is_cursor) override {
+    const std::shared_ptr<const std::uint64_t> number =
+        statement_numbers_.allocate_number(is_cursor);
+    (first_number_ ? last_number_ : first_number_) = number;
+    return *number;
   }
 
   SiteId get_home_site() const override { return transactions_.get_home_site(); }
@@ -111,6 +132,14 @@ class BackgroundTransaction final : public JobTransaction {
   std::optional<SiteMap> site_map_;  // Of the last query.
   bool requests_priority_ = false;   // In the next round.
   bool uses_snapshot_ = false;
+  const std::int64_t start_time_ = context_.read_clock();
+  std::size_t round_count_ = 0;
+  std::size_t round_limit_ = SIZE_MAX;
+  StatementNumbers statement_numbers_;
+  std::shared_ptr<const std::uint64_t> first_number_;
+  std::shared_ptr<const std::uint64_t> last_number_;
+
+  Duration get_elapsed_time() const { return Duration(context_.read_clock() - start_time_); }
 
   Task<proto::RoundResult> run_round(kv::Round round) {
     if (uses_snapshot_) round.read_options = {.is_whole_transaction = true, .is_read_only = true};
@@ -161,11 +190,6 @@ Task<proto::TextTable> BackgroundJobContext::call_site(proto::SiteCall call) {
   Result<proto::TextTable> answer = co_await answered;
   if (!answer.has_value()) throw answer.error();
   co_return std::move(*answer);
-}
-
-Task<> BackgroundJobContext::run_on_worker(std::function<void()> slice) {
-  slice();
-  co_return;
 }
 
 }  // namespace interlock::sql

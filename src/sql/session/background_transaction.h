@@ -19,8 +19,8 @@ class BackgroundJobContext : public LeaderJobContext {
   std::unique_ptr<JobTransaction> begin_transaction_in(Environment& environment) final;
   Task<proto::TextTable> call_site(proto::SiteCall call) final;
 
-  // As StatementContext::run_on_worker(). By default `slice` runs on this thread.
-  virtual Task<> run_on_worker(std::function<void()> slice);
+  // As StatementContext::run_on_worker(), but nothing interrupts it.
+  virtual Task<> run_on_worker(std::function<void()> slice) = 0;
 
  protected:
   // The arguments must outlive this object.

@@ -433,6 +433,13 @@ double PendingStatement::estimate_row_count(const Table& table) {
   return engine.row_count_cache.get_row_count(table, engine.environment.get_time());
 }
 
+SessionIdentity PendingStatement::get_session_identity() {
+  Authorization& authorization = session_.get_authorization();
+  return {authorization.to_role(authorization.get_user_name()), authorization.get_user_id(),
+          authorization.to_role(authorization.get_session_role_name()),
+          authorization.get_current_role()};
+}
+
 std::string PendingStatement::get_user_name() const {
   return session_.get_authorization().get_user_name();
 }

@@ -85,6 +85,7 @@ class PendingStatement final : public StatementContext {
   Task<> drain_notices() override;
   double estimate_commit_rate() override;
   double estimate_row_count(const Table& table) override;
+  SessionIdentity get_session_identity() override;
   std::string get_user_name() const override;
   std::uint32_t get_job_step_row_count() const override;
   Task<bool> acquire_table_lease(std::shared_ptr<const Table> table, bool refuses_waits) override;

@@ -58,25 +58,28 @@ std::vector<JobType> list_job_types(LeaderJobContext& context, std::uint64_t rec
 
 SchemaMaintenance::SchemaMaintenance(kv::TransactionService& transactions,
                                      kv::QueryResources& resources, std::uint64_t recovery_term,
-                                     std::uint64_t seed, std::function<TimePoint()> get_time,
-                                     std::function<WallTime()> get_wall_time,
-                                     std::function<void(std::string_view)> log_event,
+                                     std::uint64_t seed, Host host,
                                      const TypeFactory& list_other_types,
                                      std::uint32_t recovery_step_row_count)
     : BackgroundJobContext(transactions, resources),
-      get_time_(std::move(get_time)),
-      log_event_(std::move(log_event)),
+      host_(std::move(host)),
       environment_{.random_state = {seed, ~seed},
-                   .clock = [read = std::move(get_wall_time)] { return to_timestamp(read()); }},
+                   .clock = [read = host_.get_wall_time] { return to_timestamp(read()); }},
       row_count_cache_(transactions),
       commit_rate_cache_(transactions),
       runner_(*this,
               list_job_types(*this, recovery_term, recovery_step_row_count, list_other_types)),
       expiry_(*this, *make_prepare_environment(nullptr).system_objects) {}
 
+Task<> SchemaMaintenance::run_on_worker(std::function<void()> slice) {
+  const Future<bool> finished;
+  host_.run_on_worker(std::move(slice), [resolve = finished.get_resolver()] { resolve(true); });
+  co_await finished;
+}
+
 Task<> SchemaMaintenance::sleep_for(Duration duration) {
   const Future<bool> woken;
-  const auto timer = timers_.start_timer(get_time_() + duration,
+  const auto timer = timers_.start_timer(host_.get_time() + duration,
                                          [resolve = woken.get_resolver()] { resolve(true); });
   co_await woken;
 }

@@ -82,6 +82,7 @@ class StagingContext final : public StatementContext {
     return may_depend_on_catalog(error) && !load_->get_error();
   }
 
+  std::uint64_t allocate_statement_number(bool) override { throw_not_stageable(); }
   DeferredChecks& get_deferred_checks() override { throw_not_stageable(); }
   Task<> send_rows(RowPage) override { throw_not_stageable(); }
   SessionScope get_session_scope() override { throw_not_stageable(); }

@@ -125,3 +125,42 @@ def test_revocation_ends_the_job(start_cluster):
     changed_row_count = cluster.execute("SELECT sum(price) FROM seats")
     assert update.result() == "42501"
     assert cluster.execute("SELECT sum(price) FROM seats") == changed_row_count
+
+
+def test_statement_reads_a_table_that_its_trigger_writes(start_cluster):
+    _, connection = create_seats(start_cluster, 10)
+    assert_script_results(connection, """
+CREATE TABLE changes (site integer, id integer)
+CREATE FUNCTION record_change() RETURNS trigger LANGUAGE plpgsql
+  AS $$BEGIN INSERT INTO changes VALUES (NEW.site, NEW.id); RETURN NEW; END$$
+CREATE TRIGGER recorded BEFORE UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION record_change()
+UPDATE seats s SET price = 1 + (SELECT count(*) FROM changes WHERE (site, id) = (s.site, s.id))
+SELECT sum(price), (SELECT count(*) FROM changes) FROM seats
+-- expected: 20 | 20""")
+
+
+@pytest.mark.parametrize("body, expected", [
+    ("UPDATE seats SET id = id + 1000 WHERE id = NEW.id", "0A000"),
+    ("INSERT INTO seats VALUES (1, NEW.id + 1000, 0) ON CONFLICT DO NOTHING", "0A000"),
+    ("PERFORM renumber_seat(NEW.id)", "0A000"),
+    ("UPDATE numbers SET id = id + 1000 WHERE id = NEW.id", "0A000"),
+    ("UPDATE roots SET id = id + 1000 WHERE id = NEW.id", "0A000"),
+    ("UPDATE numbers SET note = 'seen' WHERE id = NEW.id", SUCCESS),
+    ("DELETE FROM roots WHERE id = -NEW.id", SUCCESS)])
+def test_other_write_that_may_give_a_row_a_new_key_is_refused(start_cluster, body, expected):
+    _, connection = create_seats(start_cluster, 10)
+    connection.execute(f"""
+        CREATE TABLE roots (id integer PRIMARY KEY);
+        INSERT INTO roots SELECT generate_series(1, 10);
+        CREATE TABLE numbers (id integer PRIMARY KEY REFERENCES roots ON UPDATE CASCADE
+                              ON DELETE CASCADE, note text);
+        INSERT INTO numbers TABLE roots;
+        ALTER TABLE seats ADD FOREIGN KEY (id) REFERENCES numbers ON UPDATE CASCADE;
+        CREATE FUNCTION renumber_seat(integer) RETURNS void LANGUAGE sql
+          AS 'UPDATE seats SET id = id + 1000 WHERE id = $1';
+        CREATE FUNCTION follow_price() RETURNS trigger LANGUAGE plpgsql
+          AS $$BEGIN {body}; RETURN NULL; END$$;
+        CREATE TRIGGER followed AFTER UPDATE OF price ON seats
+          FOR EACH ROW EXECUTE FUNCTION follow_price()""")
+    assert try_statement(connection, "UPDATE seats SET price = price + 1") == expected
+    assert fetch_value(connection, "SELECT sum(price) FROM seats") == 20 * (expected == SUCCESS)
