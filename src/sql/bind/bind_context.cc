@@ -231,6 +231,8 @@ std::string BindContext::resolve_name(NameKind kind, QualifiedName name) const {
       catalog.has_object(kind, stored_name))
     recorded_bindings->relations[get_binding_key(name, get_search_path())].current_name =
         stored_name;
+  if (assumptions != nullptr)
+    shared->scopes.get_changes().routine_objects.emplace(kind, stored_name);
   if (assumptions != nullptr && stored_bindings == nullptr) {
     ScopeChanges& changes = shared->scopes.get_changes();
     changes.effective_count = changes.changes.size();

@@ -101,8 +101,8 @@ struct PlanUnderConstruction {
   bool is_write = false;           // The statement being bound writes or locks rows.
   bool has_routine_write = false;  // A statement of a routine does.
   bool has_routine = false;
-  std::size_t late_routine_count = 0;  // See late_binding.h.
-  bool may_change_schema = false;      // One of those may.
+  std::size_t late_routine_count = 0;   // See late_binding.h.
+  std::size_t schema_change_count = 0;  // Those of them that may change the schema.
   // For OriginTracer: the relation and number of each column of a view, the domains that casts
   // name, and the columns of views whose row type is used.
   absl::flat_hash_map<ColumnId, ColumnOrigin> view_columns;

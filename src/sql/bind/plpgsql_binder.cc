@@ -906,7 +906,7 @@ void bind_procedure(BindContext& context, const Signature& signature, LogicalNod
   }
   bind_program(std::make_shared<LateRoutine>(LateRoutine{SavedRoutineContext(context), signature}));
   ++shared.late_routine_count;
-  shared.may_change_schema |= needs.may_change_schema && signature.is_volatile;
+  if (needs.may_change_schema && signature.is_volatile) ++shared.schema_change_count;
   shared.has_routine_write |= signature.is_volatile;
   // It may change the search path or the role, so later statements of the plan verify theirs.
   if (context.path_frame == session_path_frame)

@@ -10,6 +10,7 @@
 
 #include "sql/bind/domain_checks.h"
 #include "sql/bind/expression_binder.h"
+#include "sql/bind/late_sql_body.h"
 #include "sql/bind/object_literals.h"
 #include "sql/bind/plpgsql_binder.h"
 #include "sql/bind/query_binder.h"
@@ -97,6 +98,15 @@ void check_result_domains(const BindContext& context, const Signature& signature
   }
 }
 
+// Gives the last statement of a SQL routine the outputs for Call::result_columns.
+void convert_last_statement(BindContext& context, const Signature& signature,
+                            BoundQuery& statement) {
+  convert_results(context, signature, statement.outputs);
+  check_result_domains(context, signature, statement);
+  if (signature.has_row_flag())
+    statement.outputs.push_back(make_constant(Value(true), TypeId::boolean));
+}
+
 // Adds a statement to the Call `call` that fails if an argument violates its domain.
 void check_argument_domains(BindContext& context, const Signature& signature, LogicalNode& call) {
   BoundQuery checks{make_single_row()};
@@ -177,7 +187,15 @@ void bind_sql_body(BindContext& context, const PgQuery__CreateFunctionStmt& node
   check_argument_domains(context, signature, call);
   ColumnIds& result_columns = call.get_if<logical::Call>()->result_columns;
   std::size_t result_count = signature.results.size() + (signature.has_row_flag() ? 1 : 0);
+  const std::size_t earlier_change_count = context.shared->schema_change_count;
+  const bool may_be_late = signature.is_volatile && signature.source_text != nullptr &&
+                           context.path_frame == session_path_frame;
   for (const Node* source : body) {
+    if (may_be_late && context.shared->schema_change_count != earlier_change_count) {
+      call.inputs.clear();
+      call.get_if<logical::Call>()->statements.clear();
+      return bind_late_sql_body(context, signature, storage, convert_last_statement, call);
+    }
     BoundQuery statement =
         source != nullptr ? bind_body_statement(context, *source) : BoundQuery{make_single_row()};
     if (body.size() == 1 && source != nullptr && node.is_procedure == 0 &&
@@ -185,10 +203,7 @@ void bind_sql_body(BindContext& context, const PgQuery__CreateFunctionStmt& node
       call.get_if<logical::Call>()->returns_rows = true;
       result_count = 1;
     } else if (source == body.back()) {
-      convert_results(context, signature, statement.outputs);
-      check_result_domains(context, signature, statement);
-      if (signature.has_row_flag())
-        statement.outputs.push_back(make_constant(Value(true), TypeId::boolean));
+      convert_last_statement(context, signature, statement);
     }
     result_columns = add_routine_statement(context, std::move(statement), call);
     call.inputs.back() = make_gate(std::move(call.inputs.back()), null_tests);
@@ -310,6 +325,8 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
                              const Signature* trigger) {
   context.budget.count_definition(routine->definition);
   context.require_definition(make_routine_key(routine->name), encode_routine(*routine));
+  context.shared->scopes.get_changes().routine_objects.emplace(NameKind::routine,
+                                                               get_shared_name(routine->name));
   if (context.recorded_bindings != nullptr)
     context.recorded_bindings->routines.insert(routine->name);
   const NameBindings header_bindings =
@@ -369,7 +386,8 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
     query.outputs.push_back(
         call.returns_rows
             ? make_column(call.result_columns[0], TypeId::void_type)
-            : make_constant(call.procedure ? Value(std::string()) : Value(), TypeId::void_type));
+            : make_constant(signature.is_plpgsql && call.procedure ? Value(std::string()) : Value(),
+                            TypeId::void_type));
     query.names.emplace_back(get_shared_name(routine->name));
   }
   return query;

@@ -30,43 +30,6 @@ bool have_same_encoding(const Pointer& first, const Pointer& second, Encode enco
   return first == second || (first && second && encode(*first) == encode(*second));
 }
 
-NameChange compare_object(NameKind kind, std::string_view name, const Catalog& before,
-                          const Catalog& after) {
-  const auto to_change = [](bool is_same) {
-    return is_same ? NameChange::none : NameChange::meaning;
-  };
-  // A view, and a routine with SECURITY DEFINER, run as their owner.
-  const auto has_same_owner = [&](const auto& object) {
-    return !object || get_access(before, identify_object(*object)).owner ==
-                          get_access(after, identify_object(*object)).owner;
-  };
-  if (kind == NameKind::routine) {
-    const auto is_same = [&](const auto& earlier, const auto& later) {
-      return have_same_encoding(earlier, later, encode_routine) && has_same_owner(earlier);
-    };
-    return to_change(
-        std::ranges::equal(list_overloads(before, name), list_overloads(after, name), is_same));
-  }
-  if (kind == NameKind::type) {
-    return to_change(
-        have_same_encoding(before.find_type(name), after.find_type(name), encode_user_type));
-  }
-  if (const auto table = before.find_table(name)) {
-    const auto later = after.find_table(name);
-    if (!later || later->id != table->id) return NameChange::meaning;
-    if (later->version == table->version) return NameChange::none;
-    return have_same_leading_columns(*table, *later) ? NameChange::table_definition
-                                                     : NameChange::table_columns;
-  }
-  const auto get_id = [](const auto& object) { return object ? object->id : 0; };
-  return to_change(!after.find_table(name) &&
-                   have_same_encoding(before.find_view(name), after.find_view(name), encode_view) &&
-                   has_same_owner(before.find_view(name)) &&
-                   get_id(before.get_sequences().find_by_name(name)) ==
-                       get_id(after.get_sequences().find_by_name(name)) &&
-                   before.has_object(kind, name) == after.has_object(kind, name));
-}
-
 NameChange compare_resolution(NameKind kind, QualifiedName name, const Catalog& before,
                               const SearchPath& path_before, const Catalog& after,
                               const SearchPath& path_after) {
@@ -109,6 +72,43 @@ std::vector<std::string> split_words(std::string_view text) {
 
 void PlanNames::add_read(NameRead read) {
   if (std::ranges::count(reads, read) == 0) reads.push_back(std::move(read));
+}
+
+NameChange compare_object(NameKind kind, std::string_view name, const Catalog& before,
+                          const Catalog& after) {
+  const auto to_change = [](bool is_same) {
+    return is_same ? NameChange::none : NameChange::meaning;
+  };
+  // A view, and a routine with SECURITY DEFINER, run as their owner.
+  const auto has_same_owner = [&](const auto& object) {
+    return !object || get_access(before, identify_object(*object)).owner ==
+                          get_access(after, identify_object(*object)).owner;
+  };
+  if (kind == NameKind::routine) {
+    const auto is_same = [&](const auto& earlier, const auto& later) {
+      return have_same_encoding(earlier, later, encode_routine) && has_same_owner(earlier);
+    };
+    return to_change(
+        std::ranges::equal(list_overloads(before, name), list_overloads(after, name), is_same));
+  }
+  if (kind == NameKind::type) {
+    return to_change(
+        have_same_encoding(before.find_type(name), after.find_type(name), encode_user_type));
+  }
+  if (const auto table = before.find_table(name)) {
+    const auto later = after.find_table(name);
+    if (!later || later->id != table->id) return NameChange::meaning;
+    if (later->version == table->version) return NameChange::none;
+    return have_same_leading_columns(*table, *later) ? NameChange::table_definition
+                                                     : NameChange::table_columns;
+  }
+  const auto get_id = [](const auto& object) { return object ? object->id : 0; };
+  return to_change(!after.find_table(name) &&
+                   have_same_encoding(before.find_view(name), after.find_view(name), encode_view) &&
+                   has_same_owner(before.find_view(name)) &&
+                   get_id(before.get_sequences().find_by_name(name)) ==
+                       get_id(after.get_sequences().find_by_name(name)) &&
+                   before.has_object(kind, name) == after.has_object(kind, name));
 }
 
 NameChange compare_name(const NameRead& read, const SessionPath& path, const Catalog& before,

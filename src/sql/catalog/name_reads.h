@@ -49,6 +49,9 @@ struct SessionPath {
   std::string administrator_name;
 };
 
+// `name` is a stored name.
+NameChange compare_object(NameKind kind, std::string_view name, const Catalog& before,
+                          const Catalog& after);
 NameChange compare_name(const NameRead& read, const SessionPath& path, const Catalog& before,
                         const Catalog& after);
 

@@ -4,7 +4,9 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "sql/catalog/access.h"
@@ -52,6 +54,8 @@ struct ScopeChanges {
   std::vector<PathFrameId> changes;
   std::size_t effective_count = 0;  // No statement of a routine was bound after the others.
   ObservedScopes observed;          // They replace predictions.
+  // The stored names of the plan's routines, and of what their bound statements use.
+  std::set<std::pair<NameKind, std::string>> routine_objects;
 };
 
 // Returns what "$user" stands for. `definer_role` is set within a SECURITY DEFINER routine.

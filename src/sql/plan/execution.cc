@@ -273,7 +273,9 @@ void Execution::send_full_page() {
 
 void Execution::begin_routine(const logical::Call& call) {
   for (const auto& [id, value] : call.arguments) values[id] = evaluate(value);
-  if (scope_tracker && call.own_path_frame) scope_tracker->enter_frame(*call.own_path_frame);
+  if (!scope_tracker) return;
+  scope_tracker->check_routine_objects();
+  if (call.own_path_frame) scope_tracker->enter_frame(*call.own_path_frame);
 }
 
 void Execution::begin_routine_statement(const logical::RoutineStatement& statement) const {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/ascii.h"
+#include "sql/catalog/name_reads.h"
 #include "sql/catalog/temporary_objects.h"
 #include "sql/parse/nodes.h"
 #include "sql/plan/execution.h"
@@ -38,6 +39,7 @@ ScopeTracker::ScopeTracker(Execution& execution, std::shared_ptr<const ScopeChan
       plan_(std::move(plan)),
       session_(std::move(session)),
       initial_role_(session_.role),
+      checked_catalog_(session_.catalog),
       can_repeat_(can_repeat) {}
 
 Value ScopeTracker::apply_change(const SessionFunction& function, Row arguments) {
@@ -71,6 +73,22 @@ Value ScopeTracker::apply_change(const SessionFunction& function, Row arguments)
   // A later statement may have been replaced by an error that this change makes wrong.
   if (index < plan_->effective_count) try_repetition(index + 1);
   return result;
+}
+
+void ScopeTracker::check_routine_objects() {
+  if (session_.catalog == checked_catalog_) return;
+  for (const auto& [kind, stored_name] : plan_->routine_objects) {
+    if (compare_object(kind, stored_name, *checked_catalog_, *session_.catalog) == NameChange::none)
+      continue;
+    has_failed_ = true;
+    Error error(error_code::feature_not_supported,
+                fmt::format("calling a routine after the same statement has changed \"{}\", which "
+                            "its routines use, is not supported",
+                            stored_name));
+    error.hint = "Make the calls in separate statements.";
+    throw std::move(error);
+  }
+  checked_catalog_ = session_.catalog;
 }
 
 void ScopeTracker::check_statement(const ScopeAssumptions& assumptions) {

@@ -29,6 +29,9 @@ class ScopeTracker {
   Value apply_change(const SessionFunction& function, Row arguments);
   // Precedes each call of a routine that has the path frame `frame`.
   void enter_frame(PathFrameId frame) { search_paths_.erase(frame); }
+  // Precedes each call of a routine. It fails if a late routine has changed what the plan has
+  // bound.
+  void check_routine_objects();
   void check_statement(const ScopeAssumptions& assumptions);
 
   void add_savepoint() { saved_search_paths_.push_back(search_paths_); }
@@ -55,6 +58,7 @@ class ScopeTracker {
   std::shared_ptr<const ScopeChanges> plan_;
   SessionScope session_;
   const std::string initial_role_;
+  std::shared_ptr<const Catalog> checked_catalog_;   // By check_routine_objects().
   std::map<PathFrameId, std::string> search_paths_;  // Those of routines' frames that have changed.
   std::vector<std::map<PathFrameId, std::string>> saved_search_paths_;
   ObservedScopes observed_;  // Each is from the first time that its point was reached.

@@ -75,7 +75,7 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
       .column_origins = trace_column_origins(context, query, false),
       .writes_only_in_routines = context.shared->has_routine_write && !context.shared->is_write};
   description.may_change_schema =
-      context.shared->may_change_schema && !uses_table(context.get_plan(), query.node);
+      context.shared->schema_change_count != 0 && !uses_table(context.get_plan(), query.node);
   if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {
     const TreeSummary summary = summarize_tree(context.get_plan(), query.node);
     for (const logical::Scan* scan : summary.scans)

@@ -26,6 +26,13 @@ DO $$ DECLARE fare fares; BEGIN
 -- expected: ERROR 0A000
 DO $$ DECLARE zone text; BEGIN SHOW TimeZone INTO zone; END $$
 -- expected: ERROR 0A000
+CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END'
+CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+  RETURN (SELECT count(*) FROM added); EXCEPTION WHEN undefined_table THEN RETURN -1; END $$
+SELECT run('CREATE TABLE added ()'), count_rows()
+-- expected: ERROR 0A000
+SELECT run('CREATE OR REPLACE FUNCTION count_rows() RETURNS bigint RETURN 1'), count_rows()
+-- expected: ERROR 0A000
 CREATE FUNCTION rate(tons numeric) RETURNS integer RETURN 1
 CREATE VIEW rates AS SELECT rate(1)
 CREATE FUNCTION rate(tons integer, discount integer DEFAULT 0) RETURNS integer RETURN 2

@@ -147,3 +147,25 @@ ALTER TABLE archive.fares RENAME TO tariffs;
 INSERT INTO archive.tariffs VALUES (1);
 INSERT INTO drafts VALUES (1);
 SELECT * FROM audit;
+
+-- The statements of a SQL function see what a routine that it has called has changed.
+CREATE FUNCTION get_rate() RETURNS integer LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+CREATE FUNCTION replace_rate(rate integer) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+  EXECUTE format('CREATE OR REPLACE FUNCTION get_rate() RETURNS integer LANGUAGE plpgsql AS %L',
+                 format('BEGIN RETURN %s; END', rate)); END $$;
+CREATE FUNCTION get_new_rate(rate integer) RETURNS bigint STRICT LANGUAGE sql
+  AS 'SELECT replace_rate(rate); SELECT get_rate() UNION ALL SELECT 0';
+SELECT get_new_rate(n), n FROM unnest(ARRAY[2, NULL, 3]) n;
+CREATE FUNCTION list_new_rates(id integer) RETURNS TABLE (id integer, rate integer) LANGUAGE sql
+  AS 'SELECT replace_rate(id); SELECT id, get_rate() + list_new_rates.id FROM holds';
+SELECT * FROM list_new_rates(10);
+CREATE FUNCTION get_new_pair(seats positive, OUT rate integer, OUT note text) LANGUAGE sql
+  AS $$ SELECT replace_rate($1); SELECT get_rate(), 'new' $$;
+SELECT * FROM get_new_pair(4);
+SELECT * FROM get_new_pair(-4);
+CREATE FUNCTION release_new_rate() RETURNS void LANGUAGE sql
+  AS 'DELETE FROM releases; SELECT replace_rate(5); INSERT INTO releases VALUES (get_rate())';
+SELECT release_new_rate();
+CREATE PROCEDURE call_new_rate(INOUT rate integer) LANGUAGE sql
+  AS 'SELECT release_new_rate(); SELECT sum(hold_id)::integer + rate FROM releases';
+CALL call_new_rate(1);
