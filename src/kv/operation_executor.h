@@ -107,7 +107,8 @@ class TransactionView : public WorkMeter {
 
 struct KeyDescription {
   std::string table_name;
-  std::string key_text;  // For example "(3, 1042)".
+  std::string key_text;        // For example "(3, 1042)".
+  std::uint64_t table_id = 0;  // 0 if the key belongs to no table.
 };
 
 struct MirroredTable {

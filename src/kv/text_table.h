@@ -8,9 +8,10 @@ namespace interlock::kv {
 
 // Appends one row with the text form of each of `values`.
 template <typename... Values>
-void add_text_row(proto::TextTable& table, const Values&... values) {
+proto::TextRow& add_text_row(proto::TextTable& table, const Values&... values) {
   proto::TextRow& row = *table.add_rows();
   (row.add_values(fmt::to_string(values)), ...);
+  return row;
 }
 
 }  // namespace interlock::kv

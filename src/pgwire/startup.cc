@@ -146,6 +146,29 @@ bool can_connect(const sql::Catalog& catalog, std::string_view user_name,
       .has_privilege({sql::identify_database({database}), sql::privilege::connect});
 }
 
+// Returns why a new session of `user` ignores its stored `setting`, if it does.
+Task<std::optional<Error>> find_setting_problem(const sql::RoleSetting& setting,
+                                                const sql::User& user, sql::Engine& engine) {
+  if (sql::Settings::is_misspelled(setting.name)) {
+    co_return Error(error_code::undefined_object,
+                    fmt::format(R"(unrecognized configuration parameter "{}" of role "{}")",
+                                setting.name, user.name));
+  }
+  if (setting.name != "role" || setting.value == "none") co_return std::nullopt;
+  // Without a current catalog the setting stays, and each statement checks it.
+  if (const std::optional<Error> error =
+          co_await sql::reload_catalog(engine, sql::catalog_load_timeout))
+    co_return std::nullopt;
+  const sql::Catalog& catalog = *engine.catalog_cache.get_catalog();
+  const std::string_view role = setting.value == engine.administrator_name
+                                    ? sql::bootstrap_role
+                                    : std::string_view(setting.value);
+  if (sql::find_role(catalog, role) && sql::RolePrivileges(catalog, user.name).is_member_of(role))
+    co_return std::nullopt;
+  co_return Error(error_code::insufficient_privilege,
+                  fmt::format(R"(permission denied to set role "{}")", setting.value));
+}
+
 Task<Account> look_up_user(const std::string& name, const StartupContext& context) {
   const ServerOptions& options = context.server_options;
   Account account;
@@ -322,8 +345,13 @@ Task<Login> run_startup(ClientStream& stream, StartupContext context) {
   }
   for (const auto scope : {std::optional<sql::DatabaseId>(), std::optional(database.id)}) {
     for (const sql::RoleSetting& setting : user.settings) {
-      if (setting.database_id == scope)
+      if (setting.database_id != scope) continue;
+      if (const std::optional<Error> warning =
+              co_await find_setting_problem(setting, user, context.engine)) {
+        write_report(stream.get_output(), Severity::warning, *warning);
+      } else {
         login.settings.set_default_value(setting.name, setting.value);
+      }
     }
   }
   for (const auto& [name, value] : message.settings) login.settings.set_startup_value(name, value);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
+
 #include "base/error.h"
 
 namespace interlock::sql {
@@ -57,17 +59,11 @@ std::string format_cluster_name(DatabaseId database, std::string_view table_name
 }
 
 DatabaseId get_cluster_name_database(const Catalog& catalog, std::string_view cluster_name) {
-  for (const DatabaseId id : catalog.list_database_ids()) {
-    if (id != initial_database && cluster_name.starts_with(format_cluster_name(id, ""))) return id;
-  }
-  return initial_database;
-}
-
-std::shared_ptr<const Table> find_table_by_cluster_name(const Catalog& catalog,
-                                                        std::string_view cluster_name) {
-  const DatabaseId database = get_cluster_name_database(catalog, cluster_name);
-  if (database != catalog.get_database_id()) return nullptr;
-  return catalog.find_table(cluster_name.substr(format_cluster_name(database, "").size()));
+  std::uint32_t oid = 0;
+  std::from_chars(cluster_name.begin(), cluster_name.end(), oid);
+  const DatabaseId id = get_database_id(oid);
+  const bool exists = id == maintenance_database || catalog.get_created_databases().contains(id);
+  return exists && cluster_name.starts_with(format_cluster_name(id, "")) ? id : initial_database;
 }
 
 }  // namespace interlock::sql

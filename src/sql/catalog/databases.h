@@ -27,8 +27,5 @@ std::optional<Database> find_database(const Catalog& catalog, std::string_view i
 std::string format_cluster_name(DatabaseId database, std::string_view table_name);
 // Returns the database of the table that has such a name.
 DatabaseId get_cluster_name_database(const Catalog& catalog, std::string_view cluster_name);
-// Returns the table that has such a name, or null unless it is in the database of `catalog`.
-std::shared_ptr<const Table> find_table_by_cluster_name(const Catalog& catalog,
-                                                        std::string_view cluster_name);
 
 }  // namespace interlock::sql

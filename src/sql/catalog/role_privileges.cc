@@ -99,7 +99,7 @@ bool RolePrivileges::can_signal(std::string_view other) const {
 }
 
 bool RolePrivileges::has_privileges_of(std::string_view other) const {
-  return is_superuser() || find_by_name(inherited_roles_, other);
+  return is_superuser() || other == public_role || find_by_name(inherited_roles_, other);
 }
 
 bool RolePrivileges::has_membership(std::string_view other) const {

@@ -190,6 +190,35 @@ CatalogChange invalidate_objects(const Catalog& before, const Catalog& after) {
   return change;
 }
 
+// Returns the name that the role `name` of `before` has in `after`, or nullopt if it was dropped.
+std::optional<std::string> follow_role(const std::string& name, const Catalog& before,
+                                       const Catalog& after) {
+  const std::shared_ptr<const User> earlier = before.find_user(name);
+  if (!earlier) return name;  // It is built in.
+  if (const auto later = after.find_user(name); later && later->id == earlier->id) return name;
+  const auto renamed = std::ranges::find(after.get_users(), earlier->id,
+                                         [](const auto& entry) { return entry.second->id; });
+  return renamed != after.get_users().end() ? std::optional(renamed->first) : std::nullopt;
+}
+
+// Returns `access`, whose roles are those of `before`, with the roles of `after`. A dropped role
+// loses its grants. Its objects pass to PUBLIC, so they lend no privilege, and can be dropped.
+Access follow_roles(const Access& access, const Catalog& before, const Catalog& after) {
+  Access result{follow_role(access.owner, before, after).value_or(std::string(public_role))};
+  const auto follow = [&](const std::string& role) {
+    return role == access.owner ? result.owner : follow_role(role, before, after);
+  };
+  for (Grant grant : access.grants) {
+    const std::optional<std::string> grantee = follow(grant.grantee);
+    const std::optional<std::string> grantor = follow(grant.grantor);
+    if (!grantee || !grantor) continue;
+    grant.grantee = *grantee;
+    grant.grantor = *grantor;
+    result.add_grant(grant);
+  }
+  return result;
+}
+
 }  // namespace
 
 bool is_temporary_row(std::string_view key) {
@@ -207,9 +236,13 @@ bool is_temporary_row(std::string_view key) {
 Catalog attach_temporary_objects(const Catalog& shared, const TemporaryObjects& objects) {
   CatalogChange addition{.version = shared.get_version()};
   addition.writes.insert(objects.rows->begin(), objects.rows->end());
-  Catalog result = shared.apply_change(addition);
-  if (shared.get_version() == objects.base->get_version()) return result;
+  if (shared.get_version() == objects.base->get_version()) return shared.apply_change(addition);
   const Catalog before = objects.base->apply_change(addition);
+  for (auto& [key, row] : addition.writes) {
+    if (get_catalog_row_kind(key) == CatalogRowKind::access)
+      row = encode_access(follow_roles(decode_access(row.value()), before, shared));
+  }
+  Catalog result = shared.apply_change(addition);
   while (true) {
     const CatalogChange invalidation = invalidate_objects(before, result);
     if (invalidation.writes.empty()) return result;

@@ -17,7 +17,8 @@
 //
 // No other session can see what these objects depend on. If one drops or changes that, the table or
 // view gets an *invalidation row*. It then keeps its name, so that its statements cannot reach a
-// permanent table instead, and can only be dropped.
+// permanent table instead, and can only be dropped. Their owners and grantees follow each role's
+// id.
 namespace interlock::sql {
 
 struct TemporaryObjects {

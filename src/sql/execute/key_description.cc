@@ -21,7 +21,11 @@ kv::KeyDescription describe_table_key(const Table& table, std::string_view key) 
   auto index = std::ranges::find(table.indexes, key_space, &Index::key_space);
   if (index == table.indexes.end()) {
     const ShadowTable& shadow = table.pending->shadow.value();
-    if (key_space != shadow.key_map) return describe_table_key(shadow.table, key);
+    if (key_space != shadow.key_map) {
+      kv::KeyDescription description = describe_table_key(shadow.table, key);
+      description.table_id = table.id;
+      return description;
+    }
     index = table.indexes.begin();
   }
   key.remove_prefix(kv::key_space_size);
@@ -42,7 +46,7 @@ kv::KeyDescription describe_table_key(const Table& table, std::string_view key) 
   }
   const bool is_primary = index == table.indexes.begin();
   return {format_cluster_name(table.database_id, table.name),
-          fmt::format("{}({})", is_primary ? "" : index->name, fmt::join(values, ", "))};
+          fmt::format("{}({})", is_primary ? "" : index->name, fmt::join(values, ", ")), table.id};
 }
 
 kv::KeyDescription describe_system_key(std::string_view key, const kv::RowReader& rows) {
@@ -51,7 +55,7 @@ kv::KeyDescription describe_system_key(std::string_view key, const kv::RowReader
     const std::uint64_t table_id = load_big_endian(get_catalog_key_suffix(key));
     if (std::string row; rows.read_row(make_table_key(table_id), row)) {
       const Table table = decode_table(row);
-      return {format_cluster_name(table.database_id, table.name), schema_key_text};
+      return {format_cluster_name(table.database_id, table.name), schema_key_text, table.id};
     }
   }
   if (key.starts_with(get_sequence_range(0).begin.substr(0, kv::key_space_size))) {

@@ -91,24 +91,26 @@ Task<Rows> read_locks(Session& session, const VirtualTable& view) {
   const std::vector<LockRow> locks = co_await list_cluster_locks(session);
   const std::shared_ptr<const ClusterActivity> activity = co_await get_cluster_activity(session);
   const WallTime now = session.get_engine().environment.get_wall_time();
+  const auto tables = index_tables_by_id(*session.get_unrecorded_catalog());
   Rows rows;
+  std::vector<std::uint64_t> table_ids;
   for (const LockRow& lock : locks) {
     const bool is_on_schema = lock.key == "(schema)";
-    const std::shared_ptr<const Table> table =
-        find_table_by_cluster_name(*session.get_unrecorded_catalog(), lock.table_name);
+    const auto table = tables.find(table_ids.emplace_back(lock.table_id));
     const std::uint32_t process_id = activity->find_process_id(lock.transaction_id);
     rows.push_back(make_row(
         is_on_schema ? "relation" : "tuple",
         get_database_oid(
             get_cluster_name_database(*session.get_unrecorded_catalog(), lock.table_name)),
-        table ? Value(get_catalog_snapshot(session).get_oid(*table)) : Value(), Value(), Value(),
-        Value(), Value(), Value(), Value(), Value(),
+        table != tables.end() ? Value(get_catalog_snapshot(session).get_oid(*table->second))
+                              : Value(),
+        Value(), Value(), Value(), Value(), Value(), Value(), Value(),
         std::to_string(to_integer(lock.transaction_id)), make_field_if(process_id != 0, process_id),
         get_postgres_mode_name(lock, is_on_schema), !lock.wait_duration, false,
         lock.wait_duration ? Value(to_timestamp(now - *lock.wait_duration)) : Value(), lock.site,
         lock.table_name, lock.key, to_integer(lock.transaction_id)));
   }
-  co_await hide_keys(session, view, rows);
+  co_await hide_keys(session, view, table_ids, rows);
   localize_table_names(session, view, rows);
   co_return rows;
 }

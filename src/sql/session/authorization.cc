@@ -284,6 +284,19 @@ Task<> Authorization::refresh_privileges() {
     co_await session_.refresh_catalog_once(/*checks_privileges=*/true);
 }
 
+Task<> Authorization::check_setting(std::string name) {
+  if (!Settings::needs_superuser(name)) co_return;
+  co_await refresh_privileges();
+  if (!get_privileges().is_superuser()) throw_setting_not_permitted(name);
+}
+
+Task<> Authorization::apply_identity(bool is_local) {
+  co_await check_identity();
+  // The node's catalog may lack a user who has just logged in.
+  if (get_identity().current_role_name != user_name_)
+    session_.get_settings().set_superuser_flag(get_privileges().is_superuser(), is_local);
+}
+
 Task<> Authorization::check_identity() {
   bool is_refused = false;
   try {

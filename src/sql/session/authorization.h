@@ -57,8 +57,11 @@ class Authorization {
   void hide_row(Error& error);
   // Brings the catalog up to date, unless the privileges cannot depend on it.
   Task<> refresh_privileges();
-  // Call it after a setting has changed, to report a role that the user may not take.
-  Task<> check_identity();
+  // Precedes each change of the setting `name`. Throws Error (42501).
+  Task<> check_setting(std::string name);
+  // Follows a change of a setting with Settings::is_identity(), to report a role that the user may
+  // not take, and to update is_superuser.
+  Task<> apply_identity(bool is_local);
 
  private:
   struct Identity {
@@ -69,6 +72,7 @@ class Authorization {
     std::string current_role;
   };
 
+  Task<> check_identity();
   const Identity& get_identity();
   Identity resolve_identity(const Catalog& catalog) const;
   const Catalog* find_pinned_catalog(const StatementDescription& description) const;

@@ -29,8 +29,11 @@ Task<std::vector<LockRow>> call_for_locks(Session& session, std::string_view cal
     for (const proto::TextRow& row : table.rows()) {
       if (row.values_size() < column_count) continue;
       LockRow lock{static_cast<std::uint32_t>(parse_number(row.values(0))),
-                   TransactionId{parse_number(row.values(1))}, row.values(2), row.values(3),
-                   row.values(4)};
+                   TransactionId{parse_number(row.values(1))},
+                   row.values(2),
+                   row.values(3),
+                   row.values(4),
+                   row.table_id()};
       if (!row.values(5).empty()) lock.wait_duration = Duration(parse_number(row.values(5)));
       for (const auto id : absl::StrSplit(row.values(6), ',', absl::SkipEmpty()))
         lock.blockers.push_back(TransactionId{parse_number(id)});

@@ -27,6 +27,7 @@ struct LockRow {
   std::string table_name;
   std::string key;
   std::string mode;
+  std::uint64_t table_id = 0;             // See proto::TextRow.
   std::optional<Duration> wait_duration;  // Unless it is granted.
   std::vector<TransactionId> blockers;
 };

@@ -195,9 +195,10 @@ Task<> execute_command(Session& session, const PgQuery__Node& node,
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
       co_await session.get_client().start_queries();
+      co_await session.get_authorization().check_setting(node.variable_set_stmt->name);
       execute_set(session, *node.variable_set_stmt);
       if (Settings::is_identity(node.variable_set_stmt->name))
-        co_await session.get_authorization().check_identity();
+        co_await session.get_authorization().apply_identity(node.variable_set_stmt->is_local != 0);
       break;
     case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT:
       result.rows = RowPage(execute_show(session.get_settings(), node.variable_show_stmt->name));

@@ -74,9 +74,11 @@ Task<Value> set_setting(Session& session, Row arguments) {
     throw_error(error_code::insufficient_privilege,
                 "cannot set parameter \"{}\" within security-definer function", name);
   }
+  co_await session.get_authorization().check_setting(name);
   session.get_changes().save_settings(session.get_settings());
   session.get_settings().set_value(name, value, arguments[2].is_true());
-  if (Settings::is_identity(name)) co_await session.get_authorization().check_identity();
+  if (Settings::is_identity(name))
+    co_await session.get_authorization().apply_identity(arguments[2].is_true());
   co_return Value(session.get_settings().get_value(name));
 }
 

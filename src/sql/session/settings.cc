@@ -64,18 +64,17 @@ void store_value(Settings::Values& values, const std::string& name,
   }
 }
 
-void check_permitted(const Settings& settings, std::string_view name) {
-  if (settings.is_permitted(name)) return;
-  throw_error(error_code::insufficient_privilege, "permission denied to set parameter \"{}\"",
-              name);
-}
-
 // A mode lasts for one transaction, and has a default_ setting for the next ones.
 bool is_transaction_mode(std::string_view key) {
   return key.starts_with("transaction_") && key != "transaction_timeout";
 }
 
 }  // namespace
+
+void throw_setting_not_permitted(std::string_view name) {
+  throw_error(error_code::insufficient_privilege, "permission denied to set parameter \"{}\"",
+              name);
+}
 
 Settings::Settings(std::string_view user_name, bool is_administrator)
     : startup_({{"session_authorization", std::string(user_name)},
@@ -92,13 +91,18 @@ bool Settings::is_identity(std::string_view name) {
   return equals_ignoring_case(name, "role") || equals_ignoring_case(name, "session_authorization");
 }
 
-bool Settings::is_permitted(std::string_view name) const {
-  return !equals_ignoring_case(name, "log_min_duration_statement") ||
-         startup_.at("is_superuser") == "on";
+bool Settings::needs_superuser(std::string_view name) {
+  return equals_ignoring_case(name, "log_min_duration_statement");
+}
+
+bool Settings::is_misspelled(std::string_view name) {
+  return to_lower_case(name).starts_with("interlock.") && find_setting_definition(name) == nullptr;
 }
 
 void Settings::set_startup_value(std::string_view name, std::string_view value) {
-  check_permitted(*this, name);
+  if (is_misspelled(name)) throw_unrecognized(name);
+  if (needs_superuser(name) && startup_.at("is_superuser") != "on")
+    throw_setting_not_permitted(name);
   set_default_value(name, value);
 }
 
@@ -115,7 +119,7 @@ void Settings::set_max_connection_count(std::size_t count) {
 void Settings::set_value(std::string_view name, std::optional<std::string_view> value,
                          bool is_local) {
   const std::string key = get_canonical_name(name);
-  check_permitted(*this, key);
+  if (is_misspelled(name)) throw_unrecognized(name);
   std::optional<std::string> stored;
   if (value) {
     stored = normalize_value(name, *value);
@@ -133,24 +137,37 @@ void Settings::set_value(std::string_view name, std::optional<std::string_view> 
                 "transaction read-write mode must be set before any query or savepoint");
   }
 
-  TransactionValues& transaction = get_transaction_values();
+  get_transaction_values();
   // The running transaction keeps its modes.
   if (key.starts_with("default_transaction_")) store_transaction_modes(modes_);
-  store_value(current_, key, stored);
+  store_transaction_value(key, stored, is_local || is_transaction_mode(key));
   if (find_setting_definition(key) == nullptr && custom_names_.size() < max_custom_name_count)
     custom_names_.insert(key);
-  if (!is_local && !is_transaction_mode(key)) {
-    store_value(transaction.after_commit, key, stored);
-  }
+  if (is_identity(key))
+    store_transaction_value("is_superuser", startup_.at("is_superuser"), is_local);
   update_derived_values();
   if (key == "session_authorization")
     set_value("role", value ? std::optional("none") : std::nullopt, is_local);
 }
 
+void Settings::set_superuser_flag(bool is_superuser, bool is_local) {
+  store_transaction_value("is_superuser", is_superuser ? "on" : "off", is_local);
+  update_derived_values();
+}
+
+void Settings::store_transaction_value(const std::string& key,
+                                       const std::optional<std::string>& value, bool is_local) {
+  TransactionValues& transaction = get_transaction_values();
+  store_value(current_, key, value);
+  if (!is_local) store_value(transaction.after_commit, key, value);
+}
+
 void Settings::reset_values() {
   // As in PostgreSQL, RESET ALL keeps the roles.
   for (Values* values : {&get_transaction_values().after_commit, &current_}) {
-    absl::erase_if(*values, [](const auto& entry) { return !is_identity(entry.first); });
+    absl::erase_if(*values, [](const auto& entry) {
+      return !is_identity(entry.first) && entry.first != "is_superuser";
+    });
     values->insert(startup_.begin(), startup_.end());
   }
   store_transaction_modes(modes_);

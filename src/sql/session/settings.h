@@ -32,6 +32,8 @@ struct TransactionModes {
   bool operator==(const TransactionModes&) const = default;
 };
 
+[[noreturn]] void throw_setting_not_permitted(std::string_view name);
+
 // A session's run-time parameters. Changes are transactional, as in PostgreSQL. A value that
 // Interlock does not implement is refused unless it cannot change any result.
 class Settings {
@@ -52,15 +54,20 @@ class Settings {
   static bool is_identity(std::string_view name);
   // Changes whenever one of those does.
   std::uint64_t get_identity_version() const { return identity_version_; }
-  // False if only an administrator may set `name`, and the user is none.
-  bool is_permitted(std::string_view name) const;
+  // True if only an administrator may set `name`. The callers of set_value() check that.
+  static bool needs_superuser(std::string_view name);
+  // True if `name` has the prefix "interlock.", but is no setting.
+  static bool is_misspelled(std::string_view name);
 
   // These throw Error. A `value` of nullopt restores the start-up value.
   void set_startup_value(std::string_view name, std::string_view value);
   // As set_startup_value(), for a value from the catalog or the configuration, not the client.
+  // It accepts a misspelled name, which release 0.4.0 may have stored.
   void set_default_value(std::string_view name, std::string_view value);
   void set_max_connection_count(std::size_t count);  // The read-only max_connections.
   void set_value(std::string_view name, std::optional<std::string_view> value, bool is_local);
+  // Follows set_value() of an identity, with the same `is_local`.
+  void set_superuser_flag(bool is_superuser, bool is_local);
   void reset_values();
   // Returns nullopt if `name` is unknown.
   std::optional<std::string> find_value(std::string_view name) const;
@@ -120,6 +127,8 @@ class Settings {
 
   TransactionValues& get_transaction_values();
   void store_transaction_modes(TransactionModes modes);
+  void store_transaction_value(const std::string& key, const std::optional<std::string>& value,
+                               bool is_local);
   void update_derived_values();
 
   // Each map holds the values that differ from the built-in defaults.

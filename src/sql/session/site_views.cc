@@ -29,8 +29,10 @@ Task<std::vector<Row>> read_site_view(Session& session, const VirtualTable& view
   std::vector<proto::TextTable> tables = co_await call_all_sites(session, std::move(call));
   if (view.name == kv::site_call::read_survival) add_silent_sites(session, tables);
   std::vector<Row> rows;
+  std::vector<std::uint64_t> table_ids;
   for (const proto::TextTable& table : tables) {
     for (const proto::TextRow& text_row : table.rows()) {
+      table_ids.push_back(text_row.table_id());
       // A site that runs another version may send fewer or more columns.
       Row& row = rows.emplace_back(view.columns.size());
       for (int index = 0; index < std::min<int>(text_row.values_size(), row.size()); ++index) {
@@ -40,7 +42,7 @@ Task<std::vector<Row>> read_site_view(Session& session, const VirtualTable& view
       }
     }
   }
-  co_await hide_keys(session, view, rows);
+  co_await hide_keys(session, view, table_ids, rows);
   localize_table_names(session, view, rows);
   if (view.name == "interlock_jobs") co_await hide_other_users_jobs(session, view, rows);
   co_return rows;
@@ -48,25 +50,30 @@ Task<std::vector<Row>> read_site_view(Session& session, const VirtualTable& view
 
 }  // namespace
 
-Task<> hide_keys(Session& session, const VirtualTable& view, std::vector<Row>& rows) {
+absl::flat_hash_map<std::uint64_t, const Table*> index_tables_by_id(const Catalog& catalog) {
+  absl::flat_hash_map<std::uint64_t, const Table*> tables;
+  for (const auto& [name, table] : catalog.get_tables()) tables[table->id] = table.get();
+  return tables;
+}
+
+Task<> hide_keys(Session& session, const VirtualTable& view,
+                 std::span<const std::uint64_t> table_ids, std::vector<Row>& rows) {
   const auto find_column = [&](std::string_view name) -> std::size_t {
     return std::ranges::find(view.columns, name, &ResultColumn::name) - view.columns.begin();
   };
   const std::size_t key_index = std::min(find_column("key"), find_column("rows"));
-  const std::size_t table_index = find_column("table_name");
   if (key_index == view.columns.size() || rows.empty()) co_return;
   co_await session.get_authorization().refresh_privileges();
   const RolePrivileges privileges = session.get_authorization().get_privileges();
   if (privileges.has_privileges_of(predefined_role::read_all_stats) ||
       privileges.has_privileges_of(predefined_role::read_all_data))
     co_return;
-  for (Row& row : rows) {
-    const auto table = table_index < row.size() && !row[table_index].is_null()
-                           ? find_table_by_cluster_name(*session.get_unrecorded_catalog(),
-                                                        row[table_index].get_string())
-                           : nullptr;
-    if (!table || (privileges.get_privileges(identify_object(*table)) & privilege::select) == 0)
-      row[key_index] = Value();
+  const auto tables = index_tables_by_id(*session.get_unrecorded_catalog());
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    const auto table = tables.find(table_ids[index]);
+    if (table == tables.end() ||
+        (privileges.get_privileges(identify_object(*table->second)) & privilege::select) == 0)
+      rows[index][key_index] = Value();
   }
 }
 

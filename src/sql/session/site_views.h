@@ -1,5 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/task.h"
@@ -15,9 +19,14 @@ Task<proto::TextTable> call_site(Session& session, proto::SiteCall call);
 // left out with a warning.
 Task<std::vector<proto::TextTable>> call_all_sites(Session& session, proto::SiteCall call);
 
+// Returns the tables of the database that `catalog` shows, by id. They belong to `catalog`.
+absl::flat_hash_map<std::uint64_t, const Table*> index_tables_by_id(const Catalog& catalog);
+
 // Keys are data. So this sets the column `key` or `rows` of `view` to NULL in each of `rows` whose
-// table_name the session may not read, unless it may read all statistics.
-Task<> hide_keys(Session& session, const VirtualTable& view, std::vector<Row>& rows);
+// table the session may not read, unless it may read all statistics. `table_ids` has one for each
+// row, because a name can mean another table to this session.
+Task<> hide_keys(Session& session, const VirtualTable& view,
+                 std::span<const std::uint64_t> table_ids, std::vector<Row>& rows);
 // Makes the column table_name of `rows`, if `view` has one, qualify only other databases' tables.
 void localize_table_names(Session& session, const VirtualTable& view, std::vector<Row>& rows);
 

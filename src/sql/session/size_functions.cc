@@ -115,6 +115,10 @@ Task<Value> get_database_size(Session& session, Row arguments) {
                               get_database_id(arguments[0].get_integer()));
   if (!database && is_name) throw_undefined_database(arguments[0].get_string());
   if (!database) co_return Value();
+  co_await session.get_authorization().refresh_privileges();
+  if (const RolePrivileges privileges = session.get_authorization().get_privileges();
+      !privileges.has_privileges_of(predefined_role::read_all_stats))
+    privileges.check_privilege({identify_database(*database), privilege::connect});
   std::int64_t byte_count = 0;
   for (const auto& table : sizes->catalog->list_cluster_tables()) {
     if (table->database_id == database->id) byte_count += sizes->sum_bytes(table->indexes);

@@ -284,10 +284,16 @@ void plan_role_setting(AccessEditor& editor, const Node& node) {
   if (assignment.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT)
     value = session.get_settings().get_value(name);
   const bool resets_all = assignment.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL;
-  if (!resets_all) settings.set_value(name, value, false);
+  const auto is_permitted = [&](std::string_view setting_name) {
+    return !Settings::needs_superuser(setting_name) || editor.get_privileges().is_superuser();
+  };
+  if (!is_permitted(name)) throw_setting_not_permitted(name);
+  // A misspelled name may be stored, and RESET removes it.
+  if (!resets_all && (value || std::ranges::count(user.settings, name, &RoleSetting::name) == 0))
+    settings.set_value(name, value, false);
   std::erase_if(user.settings, [&](const RoleSetting& setting) {
     return setting.database_id == database_id &&
-           (resets_all ? settings.is_permitted(setting.name) : setting.name == name);
+           (resets_all ? is_permitted(setting.name) : setting.name == name);
   });
   if (value) user.settings.push_back({name, settings.get_value(name), database_id});
   // A role with too many settings could not log in.

@@ -76,7 +76,8 @@ proto::TextTable ContentionStatistics::get_recent_timeout_rows(TimePoint now,
     kv::add_text_row(table, site_, to_milliseconds(now - timeout.time), to_integer(timeout.waiter),
                      get_home_site(timeout.waiter), key.table_name, key.key_text,
                      to_integer(timeout.holder), get_home_site(timeout.holder),
-                     timeout.held_lock_count, to_milliseconds(timeout.timeout));
+                     timeout.held_lock_count, to_milliseconds(timeout.timeout))
+        .set_table_id(key.table_id);
   }
   return table;
 }
@@ -115,7 +116,8 @@ proto::TextTable ContentionStatistics::get_hot_row_rows(TimePoint now,
     kv::add_text_row(table, site_, description.table_name, description.key_text, counts.wait_count,
                      counts.timeout_count,
                      recent != recent_totals.end() ? recent->second.wait_count : 0,
-                     to_milliseconds(now - counts.last_wait_time));
+                     to_milliseconds(now - counts.last_wait_time))
+        .set_table_id(description.table_id);
   }
   return table;
 }

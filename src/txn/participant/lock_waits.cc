@@ -545,8 +545,8 @@ proto::TextTable LockWaits::get_lock_wait_rows() const {
     kv::add_text_row(table, context_.site, to_integer(id), get_home_site(id), key.table_name,
                      key.key_text, lock::get_mode_name(request.mode), to_integer(holder),
                      get_home_site(holder), wait.held_lock_count,
-                     to_milliseconds(context_.now - wait.start_time),
-                     to_milliseconds(wait.timeout));
+                     to_milliseconds(context_.now - wait.start_time), to_milliseconds(wait.timeout))
+        .set_table_id(key.table_id);
   }
   return table;
 }
@@ -562,7 +562,8 @@ proto::TextTable LockWaits::get_lock_rows(bool includes_granted) const {
                              const auto& blockers) {
       const kv::KeyDescription key = describe_key_(request.key);
       kv::add_text_row(table, context_.site, to_integer(id), key.table_name, key.key_text,
-                       lock::get_mode_name(request.mode), waited_us, blockers);
+                       lock::get_mode_name(request.mode), waited_us, blockers)
+          .set_table_id(key.table_id);
     };
     if (branch->round && branch->round->wait) {
       std::vector<std::uint64_t> blockers;

@@ -129,7 +129,13 @@ def test_no_way_of_changing_a_setting_takes_another_role(cluster, table, login, 
     check_refused(options=f"-c {setting}={administrator}")
     with cluster.connect(**login) as connection:
         connection.execute(f"ALTER ROLE current_user SET {setting} = {administrator}")
-    check_refused()
+    if setting != "role":
+        return check_refused()
+    # As in PostgreSQL, the login ignores that setting.
+    with cluster.connect(**login) as connection:
+        assert connection.execute("SELECT current_user").fetchone() == (login["user"],)
+        with pytest.raises(errors.InsufficientPrivilege, match="permission denied for table"):
+            connection.execute(f"SELECT * FROM {table}")
 
 
 def test_login_needs_connect_and_a_valid_password(start_cluster):
