@@ -191,7 +191,6 @@ proto::Operation make_replication_operation(std::string_view writes) {
   // Beyond this, the site finds the locks on a worker thread.
   constexpr std::size_t max_declared_bytes = std::size_t{256} << 10;
   proto::Operation operation = make_operation(Opcode::put);
-  operation.set_is_deferrable(true);
   operation.set_is_bulk(writes.size() > max_inline_bytes);
   if (writes.size() > max_declared_bytes) {
     operation.set_arguments(std::string(writes));

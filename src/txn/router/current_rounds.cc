@@ -146,12 +146,13 @@ Task<proto::RoundResult> CurrentRounds::run_round(kv::Round& round,
 proto::RoundResult* CurrentRounds::answer_inline(kv::Round& round,
                                                  std::span<const Fingerprint> fingerprints,
                                                  TimePoint now) {
-  if (speculation_->get_byte_count() > max_listed_bytes || is_deferrable(round) ||
+  if (speculation_->get_byte_count() > max_listed_bytes ||
       find_obstacle(round, fingerprints, now)) {
     return nullptr;
   }
   lock_timeout_us_ = round.lock_timeout_us;
-  speculation_->set_may_defer_write_locks(true);
+  if (!speculation_->has_late_locking_key_spaces())
+    speculation_->set_late_locking_key_spaces(router_.mirrors.get_mirrored_key_spaces());
   LocalCopies copies(router_.mirrors, router_.home_site, now, first_position_,
                      router_.get_position());
   proto::RoundResult& result = router_.inline_result;
@@ -216,10 +217,6 @@ Task<LocalAnswer> CurrentRounds::try_locally(kv::Round& round,
   }
   std::optional<Cause> obstacle =
       find_obstacle(round, fingerprints, router_.environment.get_time());
-  if (!obstacle && is_deferrable(round)) {
-    result = defer_round(round, speculation);
-    co_return LocalAnswer{Kind::answered};
-  }
   const bool is_position_new = !obstacle && !first_position_;
   if (is_position_new) {
     first_program_hash_ = fingerprints.empty() ? 0 : fingerprints.front().program_hash;
@@ -229,8 +226,9 @@ Task<LocalAnswer> CurrentRounds::try_locally(kv::Round& round,
       speculation.set_timestamp(router_.get_initial_timestamp());
   }
   round.may_speculate = !obstacle;
-  speculation.set_may_defer_write_locks(obstacle != Cause::not_mirrored &&
-                                        obstacle != Cause::speculation_off);
+  const bool locks_at_once = obstacle == Cause::not_mirrored || obstacle == Cause::speculation_off;
+  speculation.set_late_locking_key_spaces(
+      locks_at_once ? nullptr : router_.mirrors.get_mirrored_key_spaces());
   const bool has_locked_rows = std::ranges::all_of(round.parts, [&](const kv::Part& part) {
     const OperationList* list = speculation.find_list(part.site);
     return part.site != router_.home_site && list != nullptr && list->has_locks();

@@ -46,7 +46,7 @@ class LocalView final : public kv::TransactionView {
         writes_(writes),
         executor_(context.executor),
         budget_(context.budget),
-        may_defer_write_locks_(context.may_defer_write_locks) {}
+        late_locking_key_spaces_(context.late_locking_key_spaces) {}
 
   LocalRun run_all_combinations() {
     const std::size_t mark = writes_.get_mark();
@@ -357,10 +357,18 @@ class LocalView final : public kv::TransactionView {
     while (should_continue && !changed_keys.empty()) visit_changed_key();
   }
 
-  // A write must wait for another transaction's FOR UPDATE or FOR SHARE, which a read lock does not
-  // exclude. A key without any lock is an index entry, which the lock of its row covers.
+  // Only a write of a mirrored table may return without its lock.
   void require_write_lock(std::string_view key) {
-    if (may_defer_write_locks_ || source_.snapshot != nullptr || find_lock(key) == nullptr) return;
+    if (options_.has_run_at_site) return;
+    if (source_.snapshot != nullptr) {
+      if (!kv::covers_keys(*source_.mirrored_key_spaces, key)) throw_refusal(Refusal::not_mirrored);
+      return;
+    }
+    if (late_locking_key_spaces_ != nullptr && kv::covers_keys(*late_locking_key_spaces_, key))
+      return;
+    // A write must wait for another transaction's FOR UPDATE or FOR SHARE, which a read lock does
+    // not exclude. A key without any lock is an index entry, which the lock of its row covers.
+    if (find_lock(key) == nullptr) return;
     if (std::ranges::none_of(source_.locks->locks(), [&](const proto::ReportedLock& lock) {
           return kv::have_common_key(key, {}, lock.key(), lock.end_key()) &&
                  get_access(lock).conflicts_with(kv::Access::shared);
@@ -381,7 +389,7 @@ class LocalView final : public kv::TransactionView {
   OwnWrites& writes_;
   kv::OperationExecutor& executor_;
   kv::Work& budget_;
-  const bool may_defer_write_locks_;
+  const kv::KeySpaceSet* late_locking_key_spaces_;
   std::map<std::string, UncertainRow, std::less<>> pending_rows_;  // `choices_` points into it.
   ChoiceStack choices_;
   std::optional<Refusal> refusal_;

@@ -30,8 +30,9 @@ struct RowSource {
 struct RunContext {
   kv::OperationExecutor& executor;
   kv::Work budget;  // Runs are refused once it is negative.
-  // The transaction speculates, so a write may return before it excludes FOR UPDATE and FOR SHARE.
-  bool may_defer_write_locks = true;
+  // A write to a locked row of these key spaces may return before it excludes FOR UPDATE and FOR
+  // SHARE. They are the mirrored ones, or null if the transaction does not speculate.
+  const kv::KeySpaceSet* late_locking_key_spaces = nullptr;
 };
 
 struct RunOptions {

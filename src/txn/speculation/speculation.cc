@@ -46,7 +46,7 @@ class Speculation::Search {
         copies_(copies),
         is_on_worker_(is_on_worker),
         context_{executor, is_on_worker ? max_worker_work : max_inline_work,
-                 owner.may_defer_write_locks_} {}
+                 owner.late_locking_key_spaces_.get()} {}
 
   // The last timestamp needs no replay. That of the locks makes their results true. The newest
   // closed one turns the commits that were pending into plain rows.

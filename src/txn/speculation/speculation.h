@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "txn/protocol.h"
@@ -57,7 +58,10 @@ class Speculation {
   // may abort an idle transaction.
   void set_locked_timestamp(LogicalTime timestamp) { locked_timestamp_ = timestamp; }
   // See RunContext.
-  void set_may_defer_write_locks(bool may_defer) { may_defer_write_locks_ = may_defer; }
+  void set_late_locking_key_spaces(std::shared_ptr<const kv::KeySpaceSet> key_spaces) {
+    late_locking_key_spaces_ = std::move(key_spaces);
+  }
+  bool has_late_locking_key_spaces() const { return late_locking_key_spaces_ != nullptr; }
   // The transaction has only read, and all of its results are true at `timestamp`.
   void release_locks(LogicalTime timestamp);
 
@@ -73,7 +77,7 @@ class Speculation {
   Lists lists_;
   LogicalTime timestamp_ = 0;
   LogicalTime locked_timestamp_ = 0;
-  bool may_defer_write_locks_ = true;
+  std::shared_ptr<const kv::KeySpaceSet> late_locking_key_spaces_;
 };
 
 }  // namespace interlock::txn
