@@ -109,7 +109,7 @@ bool SiteMirror::restore_checkpoint() {
 }
 
 void SiteMirror::start_subscription() {
-  reader_.emplace(random_.draw_bits(), position_, key_spaces_);
+  reader_.emplace(random_.draw_bits(), position_, key_spaces_, status_.one_way_delay);
   listed_prepares_.clear();
   early_batches_.clear();
   send_subscription();
@@ -184,12 +184,13 @@ void SiteMirror::apply_changes(const proto::ChangeBatch& batch) {
   const TimePoint now = environment_.get_time();
   if (timestamps.closed_timestamp > versions_->get_closed_timestamp()) {
     // The source may overstate the age, but it closed the previous timestamp earlier.
-    const TimePoint closed_time = std::min(now, reader_->get_closed_time(batch));
-    status_.closed_time = versions_->get_closed_timestamp() == 0
-                              ? closed_time
-                              : std::max(status_.closed_time, closed_time);
+    const TimePoint closed_time = std::min(now, StreamReader::get_closed_time(batch));
+    min_closed_time_ = versions_->get_closed_timestamp() == 0
+                           ? closed_time
+                           : std::max(min_closed_time_, closed_time);
+    versions_->set_clock_sample({timestamps.closed_timestamp, min_closed_time_});
     status_.one_way_delay = reader_->get_one_way_delay();
-    versions_->set_clock_sample({timestamps.closed_timestamp, status_.closed_time});
+    status_.closed_time = std::min(now, min_closed_time_ + status_.one_way_delay);
   }
   versions_->set_log_index(batch.position().index());
   versions_->finish_entry(timestamps.closed_timestamp, timestamps.held_timestamps, now);

@@ -67,6 +67,8 @@ class SiteMirror {
   StreamReader::Preferences preferences_;
   TimePoint relay_retry_time_;  // After a relay has stalled, batches come directly until then.
   std::optional<StreamReader> reader_;
+  // The bound on MirrorStatus::closed_time, which is an estimate. Stale reads use only this one.
+  TimePoint min_closed_time_;
   std::vector<proto::ChangeBatch> early_batches_;
   std::string listed_prepares_;  // An entry with those of the subscription's start point.
 

@@ -12,11 +12,13 @@ constexpr std::uint64_t acknowledgement_bytes = std::uint64_t{1} << 20;
 constexpr Duration keepalive_interval = 500ms;
 constexpr Duration max_batch_delay = 200ms;
 constexpr Duration round_trip_window = 10s;
+constexpr Duration max_supported_round_trip = 1s;
 
 }  // namespace
 
 StreamReader::StreamReader(std::uint64_t subscription_id, const proto::StreamPosition& position,
-                           const kv::KeySpaceSet& key_spaces) {
+                           const kv::KeySpaceSet& key_spaces, Duration one_way_delay)
+    : min_round_trip_time_(one_way_delay != 0us ? 2 * one_way_delay : max_supported_round_trip) {
   subscription_.set_subscription_id(subscription_id);
   subscription_.set_accepts_compression(true);
   *subscription_.mutable_position() = position;
@@ -71,10 +73,9 @@ proto::StreamMessage StreamReader::make_subscription(TimePoint now, bool has_con
   return message;
 }
 
-// The echoed time is one one-way delay behind this node's clock when the batch is sent.
-TimePoint StreamReader::get_closed_time(const proto::ChangeBatch& batch) const {
-  return TimePoint(Duration(batch.echoed_time_us())) + get_one_way_delay() -
-         Duration(batch.closed_age_us());
+// Half of a round trip is no bound on the delay of either direction, so none is added.
+TimePoint StreamReader::get_closed_time(const proto::ChangeBatch& batch) {
+  return TimePoint(Duration(batch.echoed_time_us())) - Duration(batch.closed_age_us());
 }
 
 }  // namespace interlock::mirror

@@ -26,8 +26,10 @@ class StreamReader {
     bool is_relay = false;
   };
 
+  // `one_way_delay` is that of the previous subscription, or 0. The first batches of this one may
+  // all have waited for the reader, and so cannot show a longer one.
   StreamReader(std::uint64_t subscription_id, const proto::StreamPosition& position,
-               const kv::KeySpaceSet& key_spaces);
+               const kv::KeySpaceSet& key_spaces, Duration one_way_delay);
 
   Verdict check_batch(const proto::ChangeBatch& batch, TimePoint now);
   bool is_relayed() const { return is_relayed_; }  // Of the last accepted batch.
@@ -42,12 +44,13 @@ class StreamReader {
   proto::StreamMessage make_subscription(TimePoint now, bool has_consumed,
                                          const Preferences& preferences);
 
-  // Both are valid once a batch is accepted.
+  // Valid once a batch is accepted.
   Duration get_one_way_delay() const {
     return std::min(min_round_trip_time_, previous_round_trip_time_) / 2;
   }
-  // Returns the time, by this node's clock, at which the source closed the timestamp of `batch`.
-  TimePoint get_closed_time(const proto::ChangeBatch& batch) const;
+  // Returns a time, by this node's clock, before the source closed the timestamp of `batch`. It is
+  // early by the delay of the subscription's message.
+  static TimePoint get_closed_time(const proto::ChangeBatch& batch);
 
  private:
   proto::Subscription subscription_;
@@ -56,7 +59,7 @@ class StreamReader {
   bool is_relayed_ = false;
   TimePoint stall_time_ = TimePoint::max();
   // The least of the current window, and of the one before it.
-  Duration min_round_trip_time_ = Duration::max();
+  Duration min_round_trip_time_;
   Duration previous_round_trip_time_ = Duration::max();
   TimePoint window_end_time_;
 };

@@ -339,6 +339,7 @@ void Leader::answer_position_request(const proto::GatewayRequest& request) {
     position.set_catalog_version(context_.catalog.get_version());
     position.set_catalog_timestamp(closed_timestamp);
     position.set_tick_interval_us(context_.tick_interval.count());
+    position.set_staleness_margin_us(snapshots_.get_staleness_margin(/*read_sites=*/0).count());
     if (!log_.has_unapplied_commit(closed_timestamp))
       position.set_closed_timestamp(closed_timestamp);
     return reply;

@@ -93,7 +93,8 @@ inline std::size_t estimate_size(const EncodedResults& results) {
 }
 
 // A stale read's limit is shortened by the time in which a site's clock catches up with that of an
-// acknowledged commit.
-inline constexpr Duration staleness_margin = 250ms;
+// acknowledged commit. The leader raises it for long round trips.
+inline constexpr Duration min_staleness_margin = 250ms;
+inline constexpr Duration max_round_trip_time = 1s;
 
 }  // namespace interlock::txn

@@ -10,7 +10,7 @@
 namespace interlock::txn {
 
 // Measures one leader's round trip to every other site, by echoing the times in heartbeats. The
-// estimates affect only speed, never correctness.
+// estimates affect only speed, and the margin of stale reads.
 class RoundTripTimes {
  public:
   explicit RoundTripTimes(Term own_term) : own_term_(own_term), sites_(max_site_count + 1) {}
@@ -24,6 +24,7 @@ class RoundTripTimes {
 
   // Returns 0 for the leader's own site, and for a site that has not been measured yet.
   Duration get_estimate(SiteId site) const { return sites_[site].estimate.value_or(Duration{}); }
+  bool has_estimate(SiteId site) const { return sites_[site].estimate.has_value(); }
   // True while the round trip stays above 1 s. Transactions with such a site would hold their locks
   // and connections at the other sites for too long, so it counts as unreachable.
   bool is_too_slow(SiteId site) const { return sites_[site].is_too_slow; }

@@ -145,7 +145,11 @@ bool SnapshotReader::choose_local_stale_timestamp(const kv::Round& round) {
   LogicalTime newest = position != nullptr ? position->catalog_timestamp() : UINT64_MAX;
   LogicalTime decided = UINT64_MAX;
   LogicalTime oldest = 0;
-  const TimePoint oldest_time = router_.environment.get_time() - max_staleness_ + staleness_margin;
+  const Duration margin = router_.get_position()
+                              ? Duration(router_.get_position()->staleness_margin_us())
+                              : max_round_trip_time + sweep_interval;
+  const TimePoint oldest_time =
+      router_.environment.get_time() - max_staleness_ + std::max(margin, min_staleness_margin);
   for (const kv::Part& part : round.parts) {
     const bool is_home = part.site == router_.home_site;
     const auto view = router_.mirrors.get_view(part.site);

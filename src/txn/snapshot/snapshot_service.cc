@@ -136,7 +136,7 @@ void SnapshotService::run_in_background(std::function<void()> work, std::functio
 
 LogicalTime SnapshotService::choose_stale_timestamp(
     const proto::StaleTimestampRequest& request) const {
-  const LogicalTime oldest = get_oldest_allowed_timestamp(Duration(request.max_staleness_us()));
+  const LogicalTime oldest = get_oldest_allowed_timestamp(request);
   LogicalTime timestamp = context_.read_clock();
   for (const SiteId site : context_.get_sites()) {
     LogicalTime resolved = resolved_timestamps_[site];
@@ -162,12 +162,32 @@ LogicalTime SnapshotService::get_mirrored_timestamp(SiteId site) const {
              : LogicalTime();
 }
 
+// A commit's timestamp reaches another site with the next message of its coordinator. That delay is
+// at most the sum of the one-way delays from this site to the two.
+Duration SnapshotService::get_staleness_margin(SiteMask read_sites) const {
+  Duration margin = min_staleness_margin;
+  for (const SiteId site : context_.get_sites()) {
+    const RoundTripTimes& times = context_.round_trip_times;
+    // Such a site commits only its own rows.
+    if (site == context_.site ||
+        (times.is_too_slow(site) && (read_sites & get_site_bit(site)) == 0))
+      continue;
+    const bool is_unmeasured = !times.has_estimate(site) && context_.is_reachable(site);
+    margin = std::max(
+        margin, (is_unmeasured ? max_round_trip_time : times.get_estimate(site)) + sweep_interval);
+  }
+  return margin;
+}
+
 // The logical clock cannot measure an age: a failover anywhere moves it forward, and it omits any
 // time without a leader here. So a timestamp from before this term has no known age.
-LogicalTime SnapshotService::get_oldest_allowed_timestamp(Duration age) const {
-  const auto sample =
-      std::ranges::lower_bound(clock_samples_, context_.now - age + staleness_margin, {},
-                               &std::pair<TimePoint, LogicalTime>::first);
+LogicalTime SnapshotService::get_oldest_allowed_timestamp(
+    const proto::StaleTimestampRequest& request) const {
+  const Duration age =
+      Duration(request.max_staleness_us()) -
+      get_staleness_margin(request.may_read_other_sites() ? ~SiteMask{0} : request.sites());
+  const auto sample = std::ranges::lower_bound(clock_samples_, context_.now - age, {},
+                                               &std::pair<TimePoint, LogicalTime>::first);
   return sample == clock_samples_.end() ? context_.read_clock() : sample->second;
 }
 

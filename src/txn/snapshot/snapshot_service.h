@@ -30,6 +30,8 @@ class SnapshotService final : private SnapshotExecutor::Environment {
   void on_entry_applied() { reads_.on_entry_applied(); }
   // Call it every sweep_interval.
   void sweep_timeouts();
+  // See min_staleness_margin. `read_sites` are those whose rows this site's clock must date.
+  Duration get_staleness_margin(SiteMask read_sites) const;
 
  private:
   TimePoint get_time() const override { return context_.now; }
@@ -47,7 +49,7 @@ class SnapshotService final : private SnapshotExecutor::Environment {
   // Returns the newest timestamp at which the mirror of `site` has no undecided write, or 0.
   LogicalTime get_mirrored_timestamp(SiteId site) const;
   // Returns a timestamp that covers the writes that were acknowledged more than `age` ago.
-  LogicalTime get_oldest_allowed_timestamp(Duration age) const;
+  LogicalTime get_oldest_allowed_timestamp(const proto::StaleTimestampRequest& request) const;
   void hold_blocked_timestamps();
   void send_status();
 
