@@ -61,8 +61,6 @@ constraint would not hold there. So either the change needs every site, or a cut
 **Reads before COMMIT on mirrored tables: unavoidable at that latency.** An answer that takes less than a one-way delay cannot reflect what another site has just acknowledged, or hold a
 lock there. COMMIT validates it, and `interlock.speculation = off` pays the round trips.
 
-**Could be fixed.** One mirrored table lets writes to *every* table take their locks late, which the user did not choose for those tables. Locking at once would cost a request for each write.
-
 **`SKIP LOCKED`, stale reads and long reads: by definition.** The first asks to omit locked rows, the second for an earlier state, and the third for no time limit.
 
 ## A reader can order two unrelated commits against real time
@@ -80,7 +78,6 @@ which real-time order is checked.
 |---|---|
 | A damaged last log frame looks like a torn write | [Fixed](bugs/bug-22-lost-log-end.md) for a site of one node. A larger site has other copies |
 | All of a site's volumes are rolled back, and no other site answers | A documented limit. [No rule](bugs/bug-37-slightly-old-disks.md) detects it and also serves after a restart during a partition |
-| `Failing row contains` shows the latest values of columns that are not locked | Could be fixed, by omitting those columns or by locking them before the error. The first differs from PostgreSQL's text, and the second makes a refusal wait for assignments |
 | A reader exchanges its locks for a snapshot, and assignments do not exclude each other | A departure from strict two-phase locking, chosen for [reports](snapshots.md) and [hot rows](column_locks.md). It could be undone at that cost. The results are serializable |
 | `FOR UPDATE` of a replicated row locked one copy | [Fixed](bugs/bug-48-explicit-locks.md) |
 | A paused node, or one without power, leaves its clients waiting | Unavoidable at the server, which can send nothing. The client needs a timeout or keepalives |

@@ -135,6 +135,12 @@ Task<> CommandProcessor::await_steps(StepRunner run_remaining_steps, Task<> firs
     if (session_.get_scheduler().has_committed())
       throw ConnectionEnd{make_lost_result_error(*failure)};
     if (kv::has_discarded_results(*failure)) throw ConnectionEnd{failure};
+    if (session_.get_scheduler().is_outcome_unknown()) {
+      // Only the session has the definitions of its temporary objects, and cannot tell which hold.
+      if (session_.get_temporary_schema().has_uncommitted_change()) throw ConnectionEnd{failure};
+    } else if (session_.get_transaction_catalog().is_database_dropped()) {
+      throw ConnectionEnd{sql::make_dropped_database_error()};
+    }
     Task<std::optional<Error>> resolution = session_.resolve_failure(
         std::move(*failure),
         can_repeat_steps_ && (pending_results_.empty() || !pending_results_.front().has_started));

@@ -204,7 +204,12 @@ const std::string& TableWriter::update_row(std::string_view key, std::string_vie
                                            std::span<const Value> row) {
   const std::span<const Value> old_row = row.first(run_.table.columns.size());
   const UpdatePlan& plan = *run_.update_plan;
-  compute_new_row(row, run_.definition.assignments, plan.checks);
+  try {
+    compute_new_row(row, run_.definition.assignments, plan.checks);
+  } catch (const Error& error) {
+    if (error.code.starts_with("23")) lock_described_columns(key);
+    throw;
+  }
 
   const Index& primary_key = run_.table.get_primary_key();
   encode_key(primary_key, new_row_, new_key_);
@@ -384,6 +389,18 @@ void TableWriter::apply_write(const kv::Write& write) {
   if (!has_replicated_writes(run_.table, run_.definition)) return;
   kv::append_write(*run_.result.mutable_replicated_writes(), write);
   check_byte_count(run_.result.replicated_writes().size(), "the write to a replicated table");
+}
+
+// Without a lock, a column could show a later transaction's value beside this one's reads.
+void TableWriter::lock_described_columns(std::string_view key) {
+  std::vector<bool> is_assigned(run_.table.columns.size());
+  for (const Assignment& assignment : run_.definition.assignments)
+    is_assigned[assignment.column] = true;
+  kv::ColumnMask columns;
+  for (std::uint32_t position = 0; position < is_assigned.size(); ++position) {
+    if (!is_assigned[position]) columns |= kv::ColumnMask::from_column(position);
+  }
+  run_.view.read_row(key, kv::Access::read_columns(columns), buffer_);
 }
 
 std::string TableWriter::describe_row(std::span<const Value> row) const {

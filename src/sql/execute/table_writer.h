@@ -84,6 +84,8 @@ class TableWriter {
   // Returns, for example, "(site, id)=(1, 7)".
   std::string describe_key(const Index& index, std::span<const Value> row) const;
   void apply_write(const kv::Write& write);
+  // Precedes the error of an update of the row at `key`, whose detail is describe_row().
+  void lock_described_columns(std::string_view key);
   std::string describe_row(std::span<const Value> row) const;
 
   ProgramRun& run_;

@@ -83,6 +83,7 @@ Task<Result<bool>> AdvisoryLease::acquire_lock(TimePoint deadline) {
 
 Task<Result<AdvisoryLockResult>> AdvisoryLease::send_request(Action action) {
   const TimePoint start_time = get_time();
+  const WallTime start_wall_time = engine_.environment.get_wall_time();
   request_.action = action;
   const bool is_table_lease = is_table_lease_key(request_.key);
   const SiteMap sites = engine_.catalog_cache.get_catalog()->get_site_map(
@@ -103,6 +104,7 @@ Task<Result<AdvisoryLockResult>> AdvisoryLease::send_request(Action action) {
   const AdvisoryLockResult result = decode_advisory_lock_result(*reply);
   if (action != Action::poll) {
     renewal_time_ = start_time;
+    renewal_wall_time_ = start_wall_time;
     is_held_ = result.is_held;
     may_be_listed_ = result.is_held || result.blocker_count != 0;
   }
@@ -152,7 +154,8 @@ Task<Result<proto::OperationResult>> AdvisoryLease::run_transaction(kv::Part par
 }
 
 bool AdvisoryLease::is_valid() const {
-  return is_held_ && get_time() < renewal_time_ + trusted_duration;
+  return is_held_ && get_time() < renewal_time_ + trusted_duration &&
+         engine_.environment.get_wall_time() < renewal_wall_time_ + trusted_duration;
 }
 
 void AdvisoryLease::request_release() {

@@ -57,6 +57,7 @@ class AdvisoryLease {
   AdvisoryLockRequest request_;
   Duration row_lock_timeout_{};
   TimePoint renewal_time_;
+  WallTime renewal_wall_time_;  // The monotonic clock stops while the machine is suspended.
   TimePoint transaction_deadline_ = TimePoint::max();
   bool may_be_listed_ = false;  // In the lock's row, as a holder or a waiter.
   bool is_session_holder_ = false;

@@ -192,7 +192,8 @@ bool CatalogCache::use_lease() {
   lease_use_time_ = engine_.environment.get_time();
   if (!renewal_timer_ && needs_renewal())
     renewal_timer_ = engine_.start_timer(0us, [this] { start_renewal(); });
-  return !may_be_outdated_ && lease_use_time_ < lease_start_time_ + catalog_lease_duration;
+  return !may_be_outdated_ && lease_use_time_ < lease_start_time_ + catalog_lease_duration &&
+         engine_.environment.get_wall_time() < lease_start_wall_time_ + catalog_lease_duration;
 }
 
 bool CatalogCache::needs_renewal() const {
@@ -231,14 +232,17 @@ Task<std::optional<std::uint64_t>> CatalogCache::confirm_version(Duration timeou
 }
 
 CatalogCache::Stamp CatalogCache::take_stamp() const {
-  return {engine_.environment.get_time(), expiry_count_};
+  return {engine_.environment.get_time(), engine_.environment.get_wall_time(), expiry_count_};
 }
 
 void CatalogCache::renew_lease(std::uint64_t version, Stamp request) {
   if (version != catalog_->get_version() || prepared_catalog_ ||
       request.expiry_count != expiry_count_)
     return;
-  lease_start_time_ = std::max(lease_start_time_, request.time);
+  if (request.time >= lease_start_time_) {
+    lease_start_time_ = request.time;
+    lease_start_wall_time_ = request.wall_time;
+  }
   may_be_outdated_ = false;
 }
 

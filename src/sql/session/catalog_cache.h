@@ -35,6 +35,7 @@ class CatalogCache {
   // When a confirmation was requested.
   struct Stamp {
     TimePoint time;
+    WallTime wall_time;
     std::uint64_t expiry_count = 0;
   };
 
@@ -96,6 +97,7 @@ class CatalogCache {
   bool has_prepared_access_change_ = false;
   bool may_be_outdated_ = true;
   TimePoint lease_start_time_;
+  WallTime lease_start_wall_time_;  // The monotonic clock stops while the machine is suspended.
   std::uint64_t expiry_count_ = 0;
   std::vector<LoadCallback> queued_callbacks_;
   Task<> task_;

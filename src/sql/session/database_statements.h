@@ -18,7 +18,7 @@ std::shared_ptr<const Statement> prepare_database_statement(const ParsedStatemen
                                                             Session& session);
 
 // Returns once no node that answers has a session of the database, or throws 55006 after 5 s. With
-// FORCE it terminates those sessions. One that is missed finds its database empty.
+// FORCE it terminates those sessions. One that is missed ends when it uses the catalog.
 Task<> wait_until_database_unused(Session& session, const PgQuery__DropdbStmt& statement);
 
 // `action` completes the message "permission denied to".

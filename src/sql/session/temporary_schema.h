@@ -31,6 +31,7 @@ class TemporarySchema {
   // unless the engine has done that recently. Throws Error (53200), and then changes nothing.
   void set_objects(TemporaryObjects objects);
   void restore_objects(Pointer objects) { current_ = std::move(objects); }
+  bool has_uncommitted_change() const { return current_ != committed_; }
   void end_transaction(bool is_committed) {
     if (current_ != committed_) is_committed ? committed_ = current_ : current_ = committed_;
   }

@@ -66,6 +66,10 @@ Error make_schema_conflict_error() {
           "could not serialize access due to a concurrent schema change"};
 }
 
+Error make_dropped_database_error() {
+  return {error_code::admin_shutdown, "terminating connection because its database was dropped"};
+}
+
 bool may_depend_on_catalog(const Error& error) {
   return !error.code.starts_with("40") && !error.code.starts_with("57") &&
          error.code != error_code::stale_catalog;
@@ -160,6 +164,11 @@ bool TransactionCatalog::has_advanced() const {
          first_read_catalog_->get_version() != cache_.get_catalog()->get_version();
 }
 
+bool TransactionCatalog::is_database_dropped() const {
+  return database_ != initial_database && database_ != maintenance_database &&
+         !get_cached()->get_created_databases().contains(database_);
+}
+
 void TransactionCatalog::end_batch() {
   committed_.reset();
   failed_names_.reset();
@@ -189,6 +198,7 @@ bool TransactionCatalog::needs_early_pin() const {
 bool TransactionCatalog::is_ready(CatalogUse use) {
   is_preparing_ = false;
   if (session_.get_transaction().get_status() == TransactionStatus::failed) return true;
+  if (is_database_dropped()) return false;
   // Such a read uses only its snapshot's catalog, which a follower has without its leader.
   if (is_pin_final() && is_long_read()) {
     has_skipped_confirmation_ = true;
@@ -557,6 +567,7 @@ Task<> TransactionCatalog::validate_reads() {
     Task<> load = wait_in_session(session_, load_catalog(session_.get_engine()));
     co_await load;
   }
+  if (is_database_dropped()) throw make_dropped_database_error();
   committed_ = get_cached();
   is_confirmed_ = was_confirmed;
   if (is_confirmed_) mark_reads_confirmed();

@@ -24,6 +24,7 @@ struct PlanPrivileges;
 struct StatementDescription;
 
 Error make_schema_conflict_error();
+Error make_dropped_database_error();  // It ends the connection.
 // False for an abort or a cancel, which tells the client nothing about the catalog.
 bool may_depend_on_catalog(const Error& error);
 
@@ -69,6 +70,9 @@ class TransactionCatalog {
   std::shared_ptr<const CatalogSnapshot>& get_statement_snapshot() { return statement_snapshot_; }
   // True if the gateway has loaded a later catalog than the first that the transaction has read.
   bool has_advanced() const;
+
+  // True once the gateway has loaded a catalog without the session's database. No read holds then.
+  bool is_database_dropped() const;
 
   // Returns the sites of the catalog that a statement would now be planned with.
   SiteMap get_site_map() const;

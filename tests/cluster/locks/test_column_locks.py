@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from psycopg import errors
 
-from support import BY_SITE
+from support import BY_SITE, try_statement
 
 ROW = "WHERE site = 2 AND id = 1"
 BOOK = f"UPDATE {{t}} SET booked = booked + 1, note = 'booked' {ROW}"
@@ -168,3 +168,19 @@ def test_updates_that_need_whole_rows_cause_no_deadlock(cluster, table, setup, c
     run_concurrently(cluster, f"UPDATE {table} SET price = 8 {condition}")
     run_concurrently(cluster, f"UPDATE {table} SET capacity = capacity + 1, price = 9 {condition}")
     assert cluster.execute(f"SELECT DISTINCT capacity, price FROM {table} {condition}") == [(46, 9)]
+
+
+def test_failing_row_shows_no_unlocked_column(cluster, table_name):
+    """The detail would otherwise mix the row that the transaction has read with a later one."""
+    writer, refused = cluster.connect(1), cluster.connect(1)
+    writer.execute(f"""
+        CREATE TABLE {table_name} (id integer PRIMARY KEY, amount integer CHECK (amount >= 0),
+                                   note text);
+        INSERT INTO {table_name} VALUES (1, 0, 'first')""")
+    refused.execute("BEGIN; SAVEPOINT before_update")
+    with pytest.raises(errors.CheckViolation) as failure:
+        refused.execute(f"UPDATE {table_name} SET amount = -1 WHERE id = 1")
+    assert failure.value.diag.message_detail == "Failing row contains (1, -1, first)."
+    writer.execute("SET lock_timeout = '50ms'")
+    assert try_statement(writer, f"UPDATE {table_name} SET note = 'second' WHERE id = 1") == "40P01"
+    refused.execute("ROLLBACK")

@@ -321,3 +321,19 @@ def test_forced_recovery_repairs_every_database(start_cluster):
             rows += owner.execute(f"SELECT site, kind::text FROM {table}").fetchall()
     assert sorted(rows) == [(2, "first"), (2, "second")]
     assert_own_objects(cluster, INITIAL, site=2)
+
+
+@pytest.mark.parametrize("sql", ["SELECT * FROM notes", "SELECT count(*) FROM pg_class",
+                                 "SELECT to_regclass('notes')"])
+def test_session_that_a_forced_drop_misses_ends(start_cluster, sql):
+    cluster = start_cluster(1, 3)
+    follower = cluster.find_node("follower")
+    administrator = cluster.connect(1, cluster.find_node("leader"))
+    administrator.execute("CREATE DATABASE missed")
+    session = cluster.connect(1, follower, dbname="missed")
+    session.execute("CREATE TABLE notes (id integer)")
+    cluster.run_command("pause", site=1, node=follower)
+    administrator.execute("DROP DATABASE missed WITH (FORCE)")
+    cluster.run_command("resume", site=1, node=follower)
+    wait_until(lambda: try_statement(session, sql) != "40001")
+    assert session.closed

@@ -26,7 +26,9 @@ class ConnectionTest : public testing::Test, public ServerEnvironment {
   }
 
   TimePoint get_time() const override { return now; }
-  WallTime get_wall_time() const override { return WallTime(now.time_since_epoch()); }
+  WallTime get_wall_time() const override {
+    return WallTime(now.time_since_epoch() + suspended_time);
+  }
   void fill_secure_random(std::span<char> bytes) override {
     for (char& byte : bytes) byte = static_cast<char>(random.draw_bits());
   }
@@ -54,6 +56,7 @@ class ConnectionTest : public testing::Test, public ServerEnvironment {
   }
 
   TimePoint now;
+  Duration suspended_time{};  // Only the wall clock includes it.
   Random random{1};
   FakeTransactions transactions;
   std::unique_ptr<Server> server = create_test_server();

@@ -106,6 +106,28 @@ TEST_F(SchedulingTest, UnknownOutcomeLeavesNothingToRollBack) {
   EXPECT_EQ(exchange(booking), "BEGIN, 40003, I");
 }
 
+TEST_F(SchedulingTest, UnknownOutcomeOfATemporaryDefinitionEndsTheSession) {
+  EXPECT_EQ(exchange(encode_query("CREATE TEMP TABLE kept (id int)")), "CREATE TABLE, I");
+  transactions.commit_error = Error(error_code::statement_completion_unknown, "no leader");
+  EXPECT_EQ(exchange(encode_query("INSERT INTO kept VALUES (1)")), "40003, I");
+  transactions.commit_error = Error(error_code::statement_completion_unknown, "no leader");
+  EXPECT_EQ(exchange(encode_query("ALTER TABLE kept ADD note text")), "40003, ");
+  EXPECT_TRUE(client.is_closed);
+}
+
+TEST_F(SchedulingTest, CatalogLeaseEndsWhileTheMachineIsSuspended) {
+  const auto count_confirmations = [this](const std::string& name) {
+    transactions.confirmation_count = 0;
+    exchange(encode_message('P', name + '\0' + "SELECT * FROM t" + std::string(3, '\0')) +
+             encode_message('S'));
+    return transactions.confirmation_count;
+  };
+  exchange(booking);
+  EXPECT_EQ(count_confirmations("leased"), 0);
+  suspended_time = 1s;
+  EXPECT_EQ(count_confirmations("expired"), 1);
+}
+
 TEST_F(SchedulingTest, OnlyResultsWithoutARoundConfirmTheCatalog) {
   exchange(booking);  // The first statement after a schema change confirms the catalog.
   transactions.confirmation_count = 0;
