@@ -20,5 +20,6 @@ Clients that take the hosts in turn all go to the next node, which gave 100, 200
 A fatal 40001, as PostgreSQL's hot standby sends, would reach retry loops, but those that retry on the same connection would fail all the same. Neither was built.
 
 **The history checker** reported these errors as `non_retryable_error`: 11 in 40 s on 2 sites with 38 clients a node and two restarts, and none with `sql.rebalance_clients=false`.
-`tools/faults/rebalancing.py` now accepts one only if a node of the same site had a fault with at least 16 connections, the connection is no older than that fault, the error
+For release 0.4.0 it accepted one only if a node of the same site had a fault with at least 16 connections, the connection is no older than that fault, the error
 comes between 5 s after the fault's start and 120 s after its end, and no statement of the transaction had a result. Such a transaction counts as aborted, so any effect is an anomaly.
+The setting is [off by default](bugs/healthy_nodes_closed_connections.md) since then, and the checker accepts none.

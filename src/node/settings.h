@@ -34,7 +34,7 @@ struct Settings {
   std::optional<Duration> slow_statement_duration = 5s;
   Duration max_tick_interval = 4ms;  // See site::TickSchedule.
   std::string wan_congestion_control = "bbr";
-  bool rebalances_clients = true;
+  bool rebalances_clients = false;
   bool is_tls_required_on_loopback = false;
   bool requires_acceptance = false;  // See site::ReplicaOptions.
 };

@@ -89,7 +89,7 @@ class BookingLoad:
                             if "client" in line and "aborted" in line}
             failed_count = client_count if messages else 0
             runs.append((BookingRun(endpoint, start_time, get_time(), 0, failed_count,
-                                    "".join(sorted(messages)), client_count), log_prefix))
+                                    "".join(sorted(messages))), log_prefix))
             if stop_event.wait(0.1):
                 break
         return runs

@@ -10,7 +10,6 @@ from faults.history import (BookingRun, Fault, FinalState, Record, StatusAnswer,
                             select_records)
 from faults.isolation import Anomaly, IsolationChecker
 from faults.progress import find_halted_sites, find_late_takeovers, find_stalls
-from faults.rebalancing import RebalancingModel
 
 MAX_ANSWER_SECONDS = 30
 NODE_FAILURE_CODES = (*UNKNOWN_OUTCOME_CODES, "57P01", "57014")
@@ -28,7 +27,6 @@ class Checker:
         self._booking_runs = select_records(records, BookingRun)
         self._final_state, = select_records(records, FinalState)
         self._isolation = IsolationChecker(self._transactions, self._final_state)
-        self._rebalancing = RebalancingModel(self._transactions, self._booking_runs, self._faults)
 
     def find_anomalies(self) -> list[Anomaly]:
         return [*self._isolation.find_anomalies(), *self._check_answers(), *self._check_statuses(),
@@ -76,8 +74,6 @@ class Checker:
                 yield "late_answer", str(item)
             if item.error_code in ("", CHECK_VIOLATION, *RETRYABLE_CODES):
                 continue
-            if self._rebalancing.is_transaction_released(item):
-                continue
             if (item.error_code not in NODE_FAILURE_CODES
                     or not self._has_fault(item.endpoint, last_use_time, item.end_time)):
                 yield "non_retryable_error", str(item)
@@ -117,17 +113,14 @@ class Checker:
     def _check_bookings(self) -> Iterator[Anomaly]:
         if not self._booking_runs:
             return
-        unknown = 0
         for run in self._booking_runs:
-            has_fault = self._has_fault(run.endpoint, run.start_time, run.end_time)
-            if not has_fault and self._rebalancing.is_run_released(run):
-                continue  # None of its refused bookings may be stored.
-            unknown += run.failed_client_count
-            is_excused = has_fault and not UNEXPECTED_BOOKING_ERROR.search(run.error_message)
+            is_excused = (self._has_fault(run.endpoint, run.start_time, run.end_time)
+                          and not UNEXPECTED_BOOKING_ERROR.search(run.error_message))
             if run.error_message and not is_excused:
                 yield "non_retryable_error", str(run)
         stored, legs, price, credit, slots, trips = self._final_state.booking_totals
         acknowledged = sum(run.acknowledged_count for run in self._booking_runs)
+        unknown = sum(run.failed_client_count for run in self._booking_runs)
         if not acknowledged <= stored <= acknowledged + unknown:
             yield ("lost_write" if stored < acknowledged else "aborted_write",
                    f"bookings: {stored=}, {acknowledged=}, {unknown=}")

@@ -184,10 +184,8 @@ class Client:
         transaction = Transaction(number, self._draw_operations(number), start_time=get_time(),
                                   endpoint=connection.endpoint,
                                   connect_time=connection.connect_time, home_site=self._home_site)
-        initial_result_count = connection.result_count
         answer = self._send_batches(connection, transaction)
         transaction.end_time = get_time()
-        transaction.is_first_statement_refused = connection.result_count == initial_result_count
         transaction.error_code, transaction.error_message = answer.error_code, answer.error_message
         self._records.append(transaction)
         if connection.is_in_transaction():
@@ -250,8 +248,10 @@ class Client:
                                   is_pipelined: bool) -> Answer:
         statements = [self._build_statement(operation, allows_guard=False)
                       for operation in transaction.operations]
+        # Unless a global key leads to the rows, the batch is one round, which includes its commit.
         transaction.may_speculate = (
-            "mirrors" in self._target.features and len(statements) > 1
+            "mirrors" in self._target.features and self._target.has_moving_rows
+            and len(statements) > 1
             and any(statement.endswith(LOCKING_CLAUSE) for statement in statements))
         answer = connection.execute_batch(statements, is_pipelined)
         for operation, result in zip(transaction.operations, answer.results):

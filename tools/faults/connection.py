@@ -43,7 +43,6 @@ class Connection:
     def __init__(self, endpoints: list[str]) -> None:
         hosts, ports = zip(*(endpoint.rsplit(":", 1) for endpoint in endpoints))
         self.connect_time = get_time()
-        self.result_count = 0  # Of the statements that succeeded in execute_batch().
         self._prepared_names: set[str] = set()
         self._libpq = pq.PGconn.connect(f"host={','.join(hosts)} port={','.join(ports)} "
                                         f"{CONNECTION_OPTIONS}".encode())
@@ -154,7 +153,6 @@ class Connection:
             rows = [[decode_value(result.get_value(row, column))
                      for column in range(result.nfields)] for row in range(result.ntuples)]
             answer.results.append(Result(rows, result.command_tuples))
-            self.result_count += 1
         elif result.status == pq.ExecStatus.FATAL_ERROR and not answer.error_code:
             answer.error_code = get_error_code(result)
             answer.error_message = result.error_message.decode()

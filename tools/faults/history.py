@@ -64,11 +64,10 @@ class Transaction:
     connect_time: float = 0
     error_code: str = ""  # A SQLSTATE, "closed" or "timeout".
     error_message: str = ""
-    is_first_statement_refused: bool = False  # The error preceded every result, even BEGIN's.
     server_id: int | None = None  # From pg_current_xact_id().
     max_staleness_seconds: int = 0
     home_site: int = 0
-    # On mirrored tables: a block that is not READ ONLY, or several statements with a FOR UPDATE.
+    # On mirrored tables: a block that is not READ ONLY, or several rounds with a FOR UPDATE.
     may_speculate: bool = False
 
     def __post_init__(self) -> None:
@@ -110,7 +109,6 @@ class BookingRun:
     acknowledged_count: int
     failed_client_count: int  # Each leaves at most one booking with an unknown outcome.
     error_message: str  # One line for each distinct error that ended a client.
-    client_count: int = 0
 
 
 @dataclass

@@ -1,4 +1,4 @@
-"""Clients return to a node that was down."""
+"""With sql.rebalance_clients, clients return to a node that was down."""
 
 import psycopg
 
@@ -6,8 +6,8 @@ from local_cluster import wait_until
 from support import fetch_value
 
 
-def test_only_displaced_clients_without_locks_return(start_cluster):
-    cluster = start_cluster(1, 3, is_manual=True)
+def displace_clients(cluster):
+    """Restarts node 3. Returns the connections to node 1 that must stay, and the displaced ones."""
     cluster.poll_query("SELECT 1", timeout_s=60)
     residents = [cluster.connect(node=1) for _ in range(5)]
     displaced = [cluster.connect(node=3) for _ in range(60)]
@@ -19,6 +19,20 @@ def test_only_displaced_clients_without_locks_return(start_cluster):
     wait_until(lambda: try_lock(lock_holder))
     displaced = [cluster.connect(node=1) for _ in displaced]
     cluster.start_node(1, 3)
+    return [lock_holder, *residents], displaced
+
+
+def test_no_connection_is_closed_by_default(start_cluster):
+    cluster = start_cluster(1, 3, is_manual=True)
+    _, displaced = displace_clients(cluster)
+    cluster.poll_query("SELECT pg_sleep(10)", node=3, timeout_s=60)  # A release begins after 5 s.
+    for connection in displaced:
+        assert fetch_value(connection, "SHOW TimeZone")
+
+
+def test_only_displaced_clients_without_locks_return(start_cluster):
+    cluster = start_cluster(1, 3, is_manual=True, settings=["sql.rebalance_clients=true"])
+    residents, displaced = displace_clients(cluster)
     moved = set()
 
     def move_released_clients():
@@ -32,7 +46,7 @@ def test_only_displaced_clients_without_locks_return(start_cluster):
         return len(moved) >= 32
 
     wait_until(move_released_clients, 90)
-    for connection in [lock_holder, *residents]:
+    for connection in residents:
         assert fetch_value(connection, "SHOW TimeZone")
 
 
