@@ -334,7 +334,7 @@ void Leader::answer_position_request(const proto::GatewayRequest& request) {
     position.set_request_number(number);
     position.set_log_index(log_.get_applied_index());
     position.mutable_vote_times()->Add(context_.vote_times.begin(), context_.vote_times.end());
-    // A prepare that is not applied has not voted yet, and will do so with a later clock.
+    // A change of the catalog whose prepare is not applied will vote with a later clock.
     const LogicalTime closed_timestamp = close_timestamp();
     position.set_catalog_version(context_.catalog.get_version());
     position.set_catalog_timestamp(closed_timestamp);

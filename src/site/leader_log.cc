@@ -49,7 +49,7 @@ void LeaderLog::append_record(proto::Record record, std::function<void()> on_app
   unapplied_bytes_ += byte_count;
   if (!record.commit().writes().empty()) {
     unapplied_commits_.emplace_back(get_next_record_number(), record.commit().timestamp());
-  } else if (record.prepare().has_lease()) {
+  } else if (record.prepare().blocks_reads()) {
     unapplied_commits_.emplace_back(get_next_record_number(), record.prepare().vote_time());
   }
   *entry_.add_records() = std::move(record);

@@ -18,9 +18,13 @@ class SiteCatalogVersion {
     return prepared_ && prepared_->id == id ? committed_version_ : get_version();
   }
   // True from the proposal of a change's prepare until its decision is applied.
-  bool is_changing() const { return prepared_ || unapplied_prepare_count_ != 0; }
-  void record_proposed_prepare() { ++unapplied_prepare_count_; }
-  void record_applied_prepare() { --unapplied_prepare_count_; }
+  bool is_changing() const { return prepared_ || unapplied_id_; }
+  // While this is true, `id` must not take its timestamp: get_version() still lacks its change.
+  bool has_unapplied_prepare(TransactionId id) const { return unapplied_id_ == id; }
+  void record_proposed_prepare(TransactionId id) { unapplied_id_ = id; }
+  void record_applied_prepare(TransactionId id) {
+    if (unapplied_id_ == id) unapplied_id_.reset();
+  }
 
   // For a change that is not prepared here. Any that is has been decided, and has released its
   // locks before its record was applied.
@@ -44,7 +48,7 @@ class SiteCatalogVersion {
   };
 
   std::uint64_t committed_version_ = 0;
-  int unapplied_prepare_count_ = 0;
+  std::optional<TransactionId> unapplied_id_;  // Of the last prepare that was proposed.
   std::optional<PreparedChange> prepared_;  // Its lock on the version's row excludes a second one.
 };
 

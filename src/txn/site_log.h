@@ -63,8 +63,8 @@ class SiteLog {
   // Includes an activation that is only proposed, which every later record follows in the log.
   virtual ClusterVersion get_cluster_version() const = 0;
   virtual LogicalTime get_clock_bound() const = 0;  // The last that is witnessed.
-  // True if a commit record with writes, or a prepare with a lease, is proposed but not applied,
-  // and its timestamp can be up to `timestamp`.
+  // True if a commit record with writes, or a prepare with `blocks_reads`, is proposed but not
+  // applied, and its timestamp can be up to `timestamp`.
   virtual bool has_unapplied_commit(LogicalTime timestamp) const = 0;
   // Notes in some later entry that every replica should keep `timestamp` readable.
   virtual void append_held_timestamp(LogicalTime timestamp) = 0;

@@ -129,7 +129,7 @@ add_test(NAME simulation_with_standby_and_every_client
 add_test(NAME simulation_with_standby_and_node_changes
          COMMAND simulate --standby --node-changes --seeds 1:30 --require "changes of survival=3")
 add_test(NAME simulation_of_standby_races
-         COMMAND simulate --standby-races --seeds 1:32 --require "provisional commits lost=30")
+         COMMAND simulate --standby-races --seeds 1:35 --require "provisional commits lost=30")
 add_test(NAME simulation_of_site_loss
          COMMAND simulate --site-loss --seeds 1:100 --require "commits adopted=200" --require "forced recoveries=8"
                  --require "half-applied transactions listed=400" --require "returns of fenced disks=8")

@@ -143,6 +143,49 @@ class StandbyRace {
       throw Violation("dirty read: site 2 got {} before any site had logged its intent", *outcome);
   }
 
+  // A concurrent assigner leaves the home prepare of a transfer without a lease, and a slow disk
+  // delays that record until the transfer has its timestamp.
+  void read_before_home_prepare(bool is_at_leader) {
+    constexpr Duration sync_duration = 600ms;
+    const std::string slot_assignment = "UPDATE slots SET owner = 1 WHERE site = 1";
+    cluster_.run_setup(
+        "CREATE TABLE slots (site integer PRIMARY KEY, owner integer) WITH (site_column = 'site')");
+    cluster_.run_setup("INSERT INTO slots VALUES (1, 0)");
+    SqlClient& assigner = connect(3, true);
+    SqlClient& writer = cluster_.add_client(1);
+    writer.disconnect();
+    cluster_.start_task(writer.connect_to_node(get_leader(1), Protocol::simple));
+    SqlClient& observer = connect(1, is_at_leader);
+    for (SqlClient* client : {&assigner, &writer}) cluster_.run_query(*client, slot_assignment);
+    cluster_.run_setup("UPDATE items SET amount = 5 WHERE site = 1 AND id = 1");
+    for (Node* node : list_region_nodes(1))
+      node->machine.slow_down_disk(sync_duration, sync_duration, context_.get_time() + 1s);
+    cluster_.start_query(assigner, slot_assignment);
+    context_.loop.run_for(min_round_trip);
+    const std::optional<Response>& transfer = cluster_.start_query(
+        writer,
+        fmt::format(
+            "BEGIN; {}; {}; UPDATE items SET amount = amount + 5 WHERE site = 2 AND id = 1; COMMIT",
+            slot_assignment, sale));
+    context_.loop.run_for(3 * min_round_trip);
+    const Response sum =
+        cluster_.run_query(observer, "SELECT sum(amount) FROM items WHERE site IN (1, 2)");
+    context_.loop.run_until([&] { return transfer.has_value(); }, 10s);
+    if (!transfer || !transfer->is_success()) throw Violation("unavailable: the transfer failed");
+    if (const std::optional<std::string> outcome = format_outcome(sum); outcome != "SELECT 1 [[5]]")
+      throw Violation("partial read: the sum beside a transfer gave {}", outcome.value_or("none"));
+  }
+
+  // The votes of the other sites arrive before the home site has applied the change's prepare.
+  void change_schema_with_slow_disk() {
+    constexpr Duration sync_duration = 600ms;
+    SqlClient& client = connect(1, true);
+    for (Node* node : list_region_nodes(1))
+      node->machine.slow_down_disk(sync_duration, sync_duration, context_.get_time() + 1s);
+    if (!cluster_.run_query(client, "CREATE TABLE notes (id integer PRIMARY KEY)").is_success())
+      throw Violation("unavailable: the schema change failed");
+  }
+
   // Writers of one row do not wait for each other's witnesses.
   void write_hot_row() {
     constexpr int writer_count = 12;
@@ -235,13 +278,17 @@ class StandbyRace {
 SimulationResult run_standby_race(std::uint64_t seed, TraceLevel trace_level) {
   try {
     StandbyRace race(seed, trace_level);
-    const std::size_t index = seed % (2 * observations.size() + 2);
+    const std::size_t index = seed % (2 * observations.size() + 5);
     if (index == 0) {
       race.write_hot_row();
     } else if (index == 1) {
       race.read_before_witness_commits();
+    } else if (index < 4) {
+      race.read_before_home_prepare(index % 2 == 0);
+    } else if (index == 4) {
+      race.change_schema_with_slow_disk();
     } else {
-      race.lose_commit(observations.at(index / 2 - 1), index % 2 == 0);
+      race.lose_commit(observations.at((index - 5) / 2), index % 2 == 1);
     }
     return {.statistics = race.get_statistics()};
   } catch (const Violation& violation) {

@@ -669,6 +669,7 @@ void Coordinator::try_finish_round(Transaction& transaction) {
   const bool is_logged =
       round.commit() && !transaction.has_failed &&
       (round.record_outcome() || std::ranges::any_of(transaction.sites, &SiteState::has_writes));
+  CHECK(!context_.catalog.has_unapplied_prepare(transaction.id));
   const bool is_too_large = estimate_size(transaction.results) > kv::max_transaction_bytes;
   if (is_logged && !is_too_large && try_commit_implicitly(transaction)) return;
   if (is_logged &&

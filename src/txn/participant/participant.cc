@@ -187,11 +187,7 @@ void Participant::on_round_finished(Branch& branch) {
     // The detail of an error shows columns that are not locked.
     if (round.result.has_error() || branch.workspace->has_unlocked_reads.exchange(false))
       branch.required_index = provisional_writes_.get_max_index();
-    if (has_final_writes && context_.log.needs_witness()) {
-      // The coordinator's records follow the prepare in this log, so it need not wait for it.
-      prepare_branch(branch);
-      return send_round_reply(branch.id);
-    }
+    if (has_final_writes && context_.log.needs_witness()) return prepare_branch(branch);
     if (has_final_writes) branch.home_writes = seal_writes(branch);
     // The coordinator confirms this leadership itself, or logs a commit, which implies it.
     return send_round_reply(branch.id);
@@ -264,18 +260,23 @@ void Participant::prepare_branch(Branch& branch) {
   proto::Record record;
   record.mutable_prepare()->set_transaction_id(to_integer(branch.id));
   record.mutable_prepare()->set_vote_time(round.vote_time);
-  record.mutable_prepare()->set_has_lease(round.logged_lease != 0);
+  // The coordinator's records follow a home prepare in this log, so it need not wait for it. But
+  // the catalog's version changes only with the applied record, which must precede the timestamp.
+  const bool votes_at_once = get_home_site(branch.id) == context_.site && !catalog_version;
+  record.mutable_prepare()->set_blocks_reads(votes_at_once || round.logged_lease != 0);
   record.mutable_prepare()->set_writes(std::move(sealed.writes));
   record.mutable_prepare()->set_locks(std::move(sealed.locks));
-  const auto send_vote = [this, id = branch.id] {
-    if (get_home_site(id) != context_.site) send_round_reply(id);
-  };
+  const auto send_vote = [this, id = branch.id] { send_round_reply(id); };
+  if (votes_at_once) {
+    context_.log.append_record(std::move(record), nullptr);
+    return send_vote();
+  }
   if (!catalog_version) return context_.log.append_record(std::move(record), send_vote);
   context_.on_catalog_prepare();
-  context_.catalog.record_proposed_prepare();
+  context_.catalog.record_proposed_prepare(branch.id);
   context_.log.append_record(std::move(record),
                              [this, send_vote, id = branch.id, version = *catalog_version] {
-                               context_.catalog.record_applied_prepare();
+                               context_.catalog.record_applied_prepare(id);
                                // After an early abort, a later change may already have its commit
                                // record.
                                if (find_branch(branches_, id)->state == State::prepared)

@@ -122,8 +122,8 @@ void SnapshotService::read_confirmed_clock(std::function<void(LogicalTime)> on_c
 
 // Later votes and commits of this term get their timestamps from the clock, and those of later
 // terms from above the bound. So only the commit records that are already proposed can still add to
-// the snapshot. A prepare record that is not applied has not voted yet, and will do so with a later
-// clock.
+// the snapshot. A prepare record that is not applied either has `blocks_reads`, or will vote with a
+// later clock.
 bool SnapshotService::make_readable(const mvcc::ReadPoint& point) {
   context_.clock.move_past(point.timestamp, context_.now);
   return point.timestamp <= context_.log.get_clock_bound() &&
