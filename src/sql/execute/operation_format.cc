@@ -14,7 +14,11 @@
 namespace interlock::sql {
 namespace {
 
-void append_environment(std::string& output, Environment& environment) {
+constexpr std::uint64_t iso_intervals_flag = 1;
+constexpr std::uint64_t zone_checks_flag = 2;
+
+void append_environment(std::string& output, Environment& environment,
+                        std::string_view zone_checks) {
   const bool is_utc = environment.time_zone == TimeZone();
   append_bytes(output, is_utc ? "" : get_zone_name(environment.time_zone));
   append_varint(output, environment.transaction_timestamp);
@@ -24,8 +28,10 @@ void append_environment(std::string& output, Environment& environment) {
   // The output style follows the key in one field, whose excess bytes earlier releases ignore.
   std::string key_and_style(environment.secret_key.data(), environment.secret_key.size());
   const auto& [has_iso_intervals, zone_abbreviation] = environment.output_style;
-  if (has_iso_intervals || zone_abbreviation)
-    append_varint(key_and_style, has_iso_intervals ? 1 : 0);
+  const std::uint64_t flags =
+      (has_iso_intervals ? iso_intervals_flag : 0) | (zone_checks.empty() ? 0 : zone_checks_flag);
+  if (flags != 0 || zone_abbreviation) append_varint(key_and_style, flags);
+  if (!zone_checks.empty()) append_bytes(key_and_style, zone_checks);
   if (zone_abbreviation) append_bytes(key_and_style, *zone_abbreviation);
   append_bytes(output, key_and_style);
   append_varint(output, environment.row_id_run_count);
@@ -45,7 +51,9 @@ void consume_environment(std::string_view& input, Environment& environment) {
   for (std::uint64_t& word : environment.random_state) word = consume_varint(input);
   std::string_view field = consume_bytes(input);
   field.remove_prefix(field.copy(environment.secret_key.data(), environment.secret_key.size()));
-  environment.output_style = {!field.empty() && consume_varint(field) != 0};
+  const std::uint64_t flags = field.empty() ? 0 : consume_varint(field);
+  if ((flags & zone_checks_flag) != 0) verify_zone_checks(consume_bytes(field));
+  environment.output_style = {(flags & iso_intervals_flag) != 0};
   if (!field.empty()) environment.output_style.zone_abbreviation = consume_bytes(field);
   environment.row_id_run_count = consume_varint(input);
   begin_row_id_run(environment, environment.random_state[0]);  // See predict_site_row_id().
@@ -54,14 +62,17 @@ void consume_environment(std::string_view& input, Environment& environment) {
 }  // namespace
 
 void encode_arguments(const Arguments& arguments, std::span<const std::uint32_t> used_parameters,
-                      Environment* environment, std::string& output) {
+                      const ZoneArguments& zones, Environment* environment, std::string& output) {
   const std::size_t initial_size = output.size();
   if (environment == nullptr) {
     append_varint(output, 0);
   } else {
     append_varint(output, 1 + std::max<std::int64_t>(
                                   environment->read_clock() - environment->statement_timestamp, 0));
-    append_environment(output, *environment);
+    append_environment(output, *environment,
+                       environment->sends_zone_checks
+                           ? zones.encode_checks(environment->time_zone, arguments.parameters)
+                           : std::string());
   }
   for (const std::uint32_t index : used_parameters) {
     append_value(output, arguments.parameters[index]);

@@ -46,7 +46,7 @@ struct DecodedArguments {
 
 // `environment` is null if the program does not use it. The site gets its own random state.
 void encode_arguments(const Arguments& arguments, std::span<const std::uint32_t> used_parameters,
-                      Environment* environment, std::string& output);
+                      const ZoneArguments& zones, Environment* environment, std::string& output);
 // The result has at least `frame_size` parameters. Its environment reads `clock`, unless that is
 // null. Throws Error.
 DecodedArguments decode_arguments(std::string_view input,

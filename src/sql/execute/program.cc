@@ -18,6 +18,7 @@
 #include "sql/execute/row_codec.h"
 #include "sql/execute/update_plan.h"
 #include "sql/expression/row_id.h"
+#include "sql/logical/node_builder.h"
 #include "sql/logical/tree_summary.h"
 #include "sql/types/row_encoding.h"
 
@@ -134,7 +135,9 @@ Program::Program(std::shared_ptr<const Table> table, ProgramDefinition definitio
   prototype_ = std::move(prototype);
 
   const auto note_environment = [&](const Expression& expression) {
-    uses_environment_ = uses_environment_ || uses_environment(expression);
+    zone_arguments_.add_expression(expression);
+    uses_environment_ =
+        uses_environment_ || uses_environment(expression) || !zone_arguments_.is_empty();
   };
   visit_expressions(definition_, note_environment);
   if (definition_.kind != ProgramKind::select) {
@@ -164,8 +167,8 @@ void Program::build_operation(const Arguments& arguments, Environment& environme
     declare_locks(sent_arguments, insert_span.has_value(), fields);
   // They come last, because they may be large.
   kv::NestedField encoded_arguments(fields, proto::Operation::kArgumentsFieldNumber);
-  encode_arguments(sent_arguments, used_parameters_, uses_environment_ ? &environment : nullptr,
-                   fields);
+  encode_arguments(sent_arguments, used_parameters_, zone_arguments_,
+                   uses_environment_ ? &environment : nullptr, fields);
   encoded_arguments.finish_field();
   operation = kv::Operation(prototype_, std::move(fields));
 }
@@ -283,8 +286,20 @@ FragmentProgram::FragmentProgram(const Fragment& fragment) : parameters_(fragmen
   prototype.mutable_program()->push_back(static_cast<char>(Opcode::run_fragment));
   encode_fragment(fragment, *prototype.mutable_program());
   const TreeSummary summary = summarize_tree(fragment.plan, fragment.plan.root);
+  const auto add_zones = [this](const Expression& root) { zone_arguments_.add_expression(root); };
+  const auto add_node_zones = [&](const LogicalNode& node) { visit_expressions(node, add_zones); };
+  visit_tree(fragment.plan.root, add_node_zones);
+  for (const Subquery& subquery : fragment.plan.subqueries) {
+    visit_tree(subquery.query, add_node_zones);
+    add_zones(subquery.result);
+  }
+  if (fragment.write) {
+    ProgramDefinition definition = fragment.write->definition;
+    visit_expressions(definition, add_zones);
+  }
   // A write's constraints may use it too.
-  uses_environment_ = summary.uses_environment || fragment.write.has_value();
+  uses_environment_ =
+      summary.uses_environment || fragment.write.has_value() || !zone_arguments_.is_empty();
   prototype.set_samples_clock(fragment.write && must_sample_clock(fragment.write->definition));
   if (const logical::Scan* scan = fragment.find_first_scan();
       scan && scan->lock_wait == LockWait::wait) {
@@ -336,7 +351,7 @@ void FragmentProgram::build_operation(const Arguments& arguments, SiteId site,
   append_varint(fields, site);
   append_bytes(fields, start_key);
   encode_arguments({.parameters = arguments.parameters, .limit = arguments.limit}, parameters_,
-                   uses_environment_ ? &environment : nullptr, fields);
+                   zone_arguments_, uses_environment_ ? &environment : nullptr, fields);
   encoded_arguments.finish_field();
   operation = kv::Operation(prototype_, std::move(fields));
 }

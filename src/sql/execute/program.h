@@ -13,6 +13,7 @@
 #include "sql/catalog/descriptors.h"
 #include "sql/execute/key_span.h"
 #include "sql/execute/program_definition.h"
+#include "sql/execute/zone_checks.h"
 #include "sql/types/environment.h"
 
 namespace interlock::sql {
@@ -81,6 +82,7 @@ class Program {
   kv::Operation prototype_;  // With the fields that no argument changes.
   std::vector<std::uint32_t> used_parameters_;
   bool uses_environment_ = false;
+  ZoneArguments zone_arguments_;
   bool samples_clock_ = must_sample_clock(definition_);
   std::shared_ptr<const UpdatePlan> update_plan_;  // Null without assignments.
   kv::Access row_access_ = kv::Access::exclusive;
@@ -102,6 +104,7 @@ class FragmentProgram {
   kv::Operation prototype_;  // With the program and the version checks.
   std::vector<std::uint32_t> parameters_;
   bool uses_environment_ = false;
+  ZoneArguments zone_arguments_;
   std::optional<kv::Access> declared_access_;  // Of the first scan, unless it declares no lock.
 };
 

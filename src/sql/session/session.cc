@@ -218,6 +218,7 @@ void Session::begin_statement() {
   transaction_.count_statement();
   statement_memo_ = {};
   settings_.reload_time_zone();
+  environment_.sends_zone_checks = engine_.transactions.get_cluster_version() >= ClusterVersion::v6;
   if (transaction_.get_statement_count() == 1) {
     environment_.statement_timestamp = environment_.transaction_timestamp;
   } else if (!scheduler_.has_pending_statements()) {

@@ -81,6 +81,7 @@ struct Environment {
   std::uint64_t next_row_id_suffix = 0;
 
   bool is_read_only = false;            // Set only at a gateway.
+  bool sends_zone_checks = false;       // See execute/zone_checks.h. Needs cluster version 6.
   bool reads_clock = false;             // The statement calls clock_timestamp().
   Clock clock;                          // At a site, only for proto::Operation::samples_clock.
   kv::WorkMeter* work_meter = nullptr;  // Set only at a site.

@@ -1,6 +1,11 @@
 #include "sql/types/zone_database.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/time/internal/cctz/include/cctz/zone_info_source.h>
+
+#include <utility>
+
+#include "base/hash.h"
 
 namespace interlock::sql {
 namespace {
@@ -12,6 +17,20 @@ constexpr char file_version_separator = '@';
 ZoneVersionReader zone_version_reader = [](const std::string&) {
   return std::optional<std::string>("");
 };
+
+std::uint32_t compute_zone_checksum(const absl::TimeZone& zone) {
+  const absl::Time end_time = absl::FromCivil(absl::CivilYear(2101), absl::UTCTimeZone());
+  absl::Time time = absl::FromCivil(absl::CivilYear(1800), absl::UTCTimeZone());
+  std::uint64_t hash = combine_hashes(0, zone.At(time).offset);
+  for (absl::TimeZone::CivilTransition transition; zone.NextTransition(time, &transition);) {
+    const int earlier_offset = zone.At(time).offset;
+    time = absl::FromCivil(transition.from, absl::UTCTimeZone()) - absl::Seconds(earlier_offset);
+    if (time >= end_time) break;
+    if (const int offset = zone.At(time).offset; offset != earlier_offset)
+      hash = combine_hashes(combine_hashes(hash, absl::ToUnixSeconds(time)), offset);
+  }
+  return static_cast<std::uint32_t>(hash >> 32);
+}
 
 }  // namespace
 
@@ -29,6 +48,17 @@ std::optional<absl::TimeZone> load_named_zone(const std::string& name) {
 std::string get_zone_name(const absl::TimeZone& zone) {
   const std::string name = zone.name();
   return name.substr(0, name.find(file_version_separator));
+}
+
+std::optional<std::uint32_t> get_zone_checksum(const absl::TimeZone& zone) {
+  if (zone == absl::TimeZone()) return std::nullopt;
+  std::string name = zone.name();
+  if (name.find(file_version_separator) == std::string::npos) return std::nullopt;
+  // It grows no faster than Abseil's own map of zones.
+  thread_local absl::flat_hash_map<std::string, std::uint32_t> checksums;
+  const auto [entry, is_new] = checksums.try_emplace(std::move(name));
+  if (is_new) entry->second = compute_zone_checksum(zone);
+  return entry->second;
 }
 
 absl::TimeZone reload_zone(const absl::TimeZone& zone) {

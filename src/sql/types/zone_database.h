@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -20,6 +21,10 @@ std::optional<absl::TimeZone> load_named_zone(const std::string& name);
 
 // Returns the name of `zone`, for find_time_zone(). TimeZone::name() also identifies its file.
 std::string get_zone_name(const absl::TimeZone& zone);
+
+// Returns a hash of the offsets of `zone` through 2100, which does not depend on its file's format.
+// Returns nullopt for a fixed offset.
+std::optional<std::uint32_t> get_zone_checksum(const absl::TimeZone& zone);
 
 // Returns `zone` with its present rules, or unchanged if it is a fixed offset or has been removed.
 absl::TimeZone reload_zone(const absl::TimeZone& zone);

@@ -4,6 +4,8 @@ import itertools
 import pathlib
 import shutil
 
+import pytest
+
 from support import BY_SITE, SUCCESS, fetch_value, format_result, try_statement
 
 SYSTEM_ZONE_DIRECTORY = pathlib.Path("/usr/share/zoneinfo")
@@ -74,3 +76,42 @@ def test_nodes_follow_an_update_of_the_zone_files(start_cluster, tmp_path):
     assert fetch_value(connection, "SELECT max(at)::text FROM departures").endswith("23:30:00+05")
     assert fetch_value(connection, "SHOW TimeZone") == "Asia/Almaty"
     assert try_statement(connection, "SELECT now() AT TIME ZONE 'Europe/Kyiv'") == SUCCESS
+
+
+@pytest.fixture
+def differing_zones(start_cluster, tmp_path):
+    """A connection to site 1. Only the rules of Asia/Almaty differ from those of site 2."""
+    cluster = start_cluster(2, is_manual=True, is_started=False)
+    for site, source_name in ((1, "Etc/GMT-6"), (2, "Etc/GMT-5")):
+        zone_directory = tmp_path / f"zones{site}"
+        install_zone(zone_directory, "Asia/Almaty", source_name)
+        install_zone(zone_directory, "Europe/Kyiv", "Europe/Kyiv")
+        cluster.command_prefix = ["env", f"TZDIR={zone_directory}"]
+        cluster.create_node(site)
+    assert cluster.poll_query(
+        f"CREATE TABLE departures (site int, at timestamptz, zone text) {BY_SITE}", timeout_s=60)
+    connection = cluster.connect()
+    connection.execute("INSERT INTO departures SELECT site, '2027-06-01 18:30Z', 'Asia/Almaty' "
+                       "FROM generate_series(1, 2) site")
+    return connection
+
+
+def test_site_with_other_rules_refuses_only_that_zone(differing_zones):
+    connection = differing_zones
+    for zone, expected_sqlstate in (("Asia/Almaty", "40001"), ("Europe/Kyiv", SUCCESS)):
+        connection.execute("PREPARE find(text) AS SELECT count(*) FROM departures "
+                           "WHERE (at AT TIME ZONE $1)::date = '2027-06-01'")
+        for sql in (
+                f"SET LOCAL TIME ZONE '{zone}'; "
+                "SELECT count(*) FROM departures WHERE at::date = '2027-06-01'",
+                f"SELECT count(*) FROM departures WHERE timezone('{zone}', at)::date > '2027-1-1'",
+                f"UPDATE departures SET at = date_trunc('day', at, '{zone}')",
+                f"EXECUTE find('{zone}')"):
+            assert try_statement(connection, sql) == expected_sqlstate, sql
+        connection.execute("DEALLOCATE find")
+
+
+@pytest.mark.xfail(strict=True, reason="the gateway does not know a zone that a row names")
+def test_sites_agree_on_a_zone_that_rows_name(differing_zones):
+    sql = "SELECT count(*) FROM departures WHERE (at AT TIME ZONE zone)::date = '2027-06-01'"
+    assert try_statement(differing_zones, sql) == "40001" or fetch_value(differing_zones, sql) != 1

@@ -186,7 +186,7 @@ TEST(RowIdTest, GatewayPredictsTheIdsOfASite) {
   const Value first = predict_site_row_id(environment, 0);
   const Value second = predict_site_row_id(environment, 1);
   std::string encoded;
-  encode_arguments({}, {}, &environment, encoded);
+  encode_arguments({}, {}, {}, &environment, encoded);
   DecodedArguments arguments = decode_arguments(encoded, {}, nullptr);
   EXPECT_EQ(generate_row_id(arguments.environment).get_string(), first.get_string());
   EXPECT_EQ(generate_row_id(arguments.environment).get_string(), second.get_string());
