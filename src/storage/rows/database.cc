@@ -23,13 +23,12 @@
 #include "kv/query_meter.h"
 #include "storage/io/failure.h"
 #include "storage/io/file.h"
+#include "storage/rows/small_files.h"
 
 namespace interlock::storage {
 namespace {
 
 constexpr std::uint64_t target_file_bytes = std::uint64_t{32} << 20;
-// A flush that touches more key spaces than this shares files between them.
-constexpr std::size_t max_key_space_file_count = 16;
 
 constexpr std::size_t max_idle_iterator_count = 32;  // Of one snapshot.
 // The iterator of a longer scan may have buffers for reading ahead, so it is not kept.
@@ -246,19 +245,25 @@ const FileSummary* find_densest_file(const std::vector<FileSummary>& files) {
 // Writes sorted files, and adds them to a database atomically and durably.
 class Ingestion {
  public:
-  Ingestion(rocksdb::DB& database, std::filesystem::path path, bool is_bulk)
+  // Each of `separate_key_spaces` shares no file with another key space.
+  Ingestion(rocksdb::DB& database, std::filesystem::path path,
+            absl::flat_hash_set<std::string_view> separate_key_spaces = {})
       : database_(database),
         path_(std::move(path)),
-        is_bulk_(is_bulk),
+        separate_key_spaces_(std::move(separate_key_spaces)),
         writer_(rocksdb::EnvOptions(), database.GetOptions(), /*column_family=*/nullptr,
                 /*invalidate_page_cache=*/false) {}
 
   // Keys must ascend.
   void add_write(const kv::Write& write) {
-    if (file_paths_.empty() || !write.key.starts_with(key_prefix_) ||
-        writer_.FileSize() >= 2 * target_file_bytes) {
-      start_file(write.key);
+    bool is_boundary = file_paths_.empty() || writer_.FileSize() >= 2 * target_file_bytes;
+    if (const std::string_view key_space = write.key.substr(0, kv::key_space_size);
+        key_space != key_space_) {
+      is_boundary = is_boundary || separate_key_spaces_.contains(key_space) ||
+                    separate_key_spaces_.contains(key_space_);
+      key_space_ = key_space;
     }
+    if (is_boundary) start_file();
     check_status(write.kind == kv::WriteKind::put ? writer_.Put(write.key, write.value)
                                                   : writer_.Delete(write.key),
                  path_);
@@ -283,24 +288,22 @@ class Ingestion {
     file_ranges_.push_back({file.smallest_key, file.largest_key + '\0'});
   }
 
-  void start_file(std::string_view first_key) {
+  void start_file() {
     if (!file_paths_.empty()) finish_file();
     // RocksDB ignores a failure to unlink an ingested file, so a used name may still refer to a
     // live file, which Open() would truncate. Database() removes such names.
     static std::atomic<std::uint64_t> next_file_number = 0;
     file_paths_.push_back(path_ / "ingest" / fmt::format("{}.sst", next_file_number++));
     check_status(writer_.Open(file_paths_.back()), path_);
-    const bool has_one_key_space = is_bulk_ && file_paths_.size() <= max_key_space_file_count;
-    key_prefix_ = first_key.substr(0, has_one_key_space ? kv::key_space_size : 0);
   }
 
   rocksdb::DB& database_;
   const std::filesystem::path path_;
-  const bool is_bulk_;
+  const absl::flat_hash_set<std::string_view> separate_key_spaces_;
   rocksdb::SstFileWriter writer_;
   std::vector<std::string> file_paths_;
   std::vector<kv::KeyRange> file_ranges_;
-  std::string key_prefix_;  // Of every key in the open file.
+  std::string key_space_;  // Of the last write.
 };
 
 }  // namespace
@@ -630,7 +633,7 @@ void Database::write_runs(const RunList& runs, bool is_bulk) {
   for (const auto& run : runs) {
     for (const kv::KeyRange& range : run->erased_ranges) erase_range(range);
   }
-  Ingestion ingestion(*rocksdb_, path_, is_bulk);
+  Ingestion ingestion(*rocksdb_, path_, is_bulk ? list_large_key_spaces(runs) : absl::flat_hash_set<std::string_view>());
   RunMerger merger(runs);
   while (const kv::Write* write = merger.take_write()) ingestion.add_write(*write);
   const std::uint64_t sequence_number = get_sequence_number();
@@ -658,7 +661,7 @@ void Database::erase_range(const kv::KeyRange& range) {
   check_status(
       rocksdb::DeleteFilesInRange(rocksdb_.get(), family, &begin, &end, /*include_end=*/false),
       path_);
-  Ingestion ingestion(*rocksdb_, path_, /*is_bulk=*/false);
+  Ingestion ingestion(*rocksdb_, path_);
   scan_rows({}, range, kv::ScanOrder::ascending, [&](std::string_view key, std::string_view) {
     ingestion.add_write({kv::WriteKind::erase, key});
     return true;
@@ -686,21 +689,32 @@ bool Database::compact_tombstones(const std::stop_token& stop_token) {
     inspected_sequence_numbers_ = sequence_numbers;
     return false;
   }
-  std::atomic<bool> is_canceled = false;
-  const std::stop_callback cancel(stop_token, [&] { is_canceled = true; });
-  rocksdb::CompactRangeOptions options;
-  options.exclusive_manual_compaction = false;
-  // Tombstones that overlap no file are ingested into the last level, and stay there otherwise.
-  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
-  options.canceled = &is_canceled;
-  const rocksdb::Slice begin(file->smallest_key);
-  const rocksdb::Slice end(file->largest_key);
-  const rocksdb::Status status = rocksdb_->CompactRange(options, &begin, &end);
-  if (!status.IsIncomplete()) check_status(status, path_);
+  compact_range(file->smallest_key, file->largest_key, stop_token);
   if (count_tombstones(summarize_files(*rocksdb_, path_)) >= count_tombstones(files)) {
     inspected_sequence_numbers_ = sequence_numbers;
   }
   return true;
+}
+
+bool Database::merge_small_files(const std::stop_token& stop_token) {
+  const std::optional<FileSeries> series = find_small_files(*rocksdb_);
+  if (series) compact_range(series->smallest_key, series->largest_key, stop_token);
+  return series.has_value();
+}
+
+void Database::compact_range(std::string_view smallest_key, std::string_view largest_key,
+                             const std::stop_token& stop_token) {
+  std::atomic<bool> is_canceled = false;
+  const std::stop_callback cancel(stop_token, [&] { is_canceled = true; });
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  // Files that overlap no others are ingested into the last level, and stay there otherwise.
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  options.canceled = &is_canceled;
+  const rocksdb::Slice begin(smallest_key);
+  const rocksdb::Slice end(largest_key);
+  const rocksdb::Status status = rocksdb_->CompactRange(options, &begin, &end);
+  if (!status.IsIncomplete()) check_status(status, path_);
 }
 
 std::uint64_t Database::get_sequence_number() const { return rocksdb_->GetLatestSequenceNumber(); }

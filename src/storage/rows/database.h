@@ -105,7 +105,7 @@ class Database {
   // flushed bytes.
   std::vector<kv::KeyRange> split_range(const kv::KeyRange& range, std::size_t part_count) const;
 
-  // Applies `runs` durably. With `is_bulk`, each key space gets its own files, which can then enter
+  // Applies `runs` durably. With `is_bulk`, each key space with many writes gets its own files, which can then enter
   // the last level without a compaction.
   void write_runs(const RunList& runs, bool is_bulk);
 
@@ -113,6 +113,8 @@ class Database {
   // whether it did. For one thread, which need not be that of the other methods. Call it about
   // once a second, because it also releases the files that idle iterators keep.
   bool compact_tombstones(const std::stop_token& stop_token);
+  // The same for the longest series of adjacent small files.
+  bool merge_small_files(const std::stop_token& stop_token);
 
   // Rises with every write_runs(), and survives reopening.
   std::uint64_t get_sequence_number() const;
@@ -126,6 +128,8 @@ class Database {
  private:
   std::string find_split_key(const kv::KeyRange& range, std::uint64_t byte_count) const;
   void erase_range(const kv::KeyRange& range);
+  void compact_range(std::string_view smallest_key, std::string_view largest_key,
+                     const std::stop_token& stop_token);
   void renew_snapshot();
   // Call it before a file with the keys of `range` is ingested.
   void hide_from_snapshots(const kv::KeyRange& range);

@@ -284,7 +284,8 @@ class RocksdbRowStore final : public kv::RowStore {
       },
       [this](const std::stop_token& stop_token) {
         const std::shared_ptr<Database> database = layers_.get_version()->database;
-        return database->compact_tombstones(stop_token);
+        const bool has_merged = database->merge_small_files(stop_token);
+        return database->compact_tombstones(stop_token) || has_merged;
       },
   }};
 };

@@ -1,6 +1,7 @@
 #include "storage/runs/merge_policy.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 namespace interlock::storage {
@@ -10,6 +11,9 @@ constexpr double min_merged_tombstone_count = 1000;
 // A merge for tombstones or for space rewrites at most about three bytes for each that it frees.
 constexpr double min_tombstone_share = 0.25;
 constexpr double min_used_file_share = 0.25;
+constexpr std::size_t max_small_file_count = 32;
+
+using FileSet = absl::flat_hash_set<const BlockFile*>;
 
 // Returns the part of one of a run's totals that belongs to the partition with `bounds`.
 double scale_total(std::uint64_t total, const Run& run, KeyBounds bounds) {
@@ -39,22 +43,33 @@ std::size_t count_due_runs(const Partition& partition, KeyBounds bounds,
   return partition.runs.size() > limits.max_run_count ? run_count : 0;
 }
 
-// Returns null if every file is mostly in use, or too small to matter.
-const BlockFile* find_wasteful_file(const PartitionTable& table, const MergeLimits& limits) {
-  absl::flat_hash_map<const BlockFile*, double> used_bytes;
+// Returns one large file that is mostly unused, or else all that hold little data, if they are many.
+// Each file stays open while a run uses it.
+FileSet select_wasteful_files(const PartitionTable& table, const MergeLimits& limits) {
+  struct Usage {
+    double stored_bytes = 0;
+    double uncompressed_bytes = 0;
+  };
+  absl::flat_hash_map<const BlockFile*, Usage> usages;
   for (std::size_t index = 0; index < table.get_partitions().size(); ++index) {
+    const KeyBounds bounds = table.get_bounds(index);
     for (const auto& run : table.get_partitions()[index].runs) {
-      used_bytes[&run->get_file()] +=
-          scale_total(run->get_stored_bytes(), *run, table.get_bounds(index));
+      Usage& usage = usages[&run->get_file()];
+      usage.stored_bytes += scale_total(run->get_stored_bytes(), *run, bounds);
+      usage.uncompressed_bytes += scale_total(run->get_uncompressed_bytes(), *run, bounds);
     }
   }
-  for (const auto& [file, byte_count] : used_bytes) {
-    if (file->get_size() >= limits.partition_bytes / 16 &&
-        byte_count < min_used_file_share * static_cast<double>(file->get_size())) {
-      return file;
+  const std::size_t min_large_file_bytes = limits.partition_bytes / 16;
+  FileSet small_files;
+  for (const auto& [file, usage] : usages) {
+    if (file->get_size() >= min_large_file_bytes &&
+        usage.stored_bytes < min_used_file_share * static_cast<double>(file->get_size())) {
+      return {file};
     }
+    if (usage.uncompressed_bytes < static_cast<double>(min_large_file_bytes))
+      small_files.insert(file);
   }
-  return nullptr;
+  return small_files.size() > max_small_file_count ? small_files : FileSet();
 }
 
 std::vector<Merge> collect_merges(
@@ -83,11 +98,11 @@ std::vector<Merge> select_merges(const PartitionTable& table, const MergeLimits&
       collect_merges(table, limits, [&](const Partition& partition, KeyBounds bounds) {
         return count_due_runs(partition, bounds, limits);
       });
-  const BlockFile* file = merges.empty() ? find_wasteful_file(table, limits) : nullptr;
-  if (file == nullptr) return merges;
-  return collect_merges(table, limits, [file](const Partition& partition, KeyBounds) {
+  const FileSet files = merges.empty() ? select_wasteful_files(table, limits) : FileSet();
+  if (files.empty()) return merges;
+  return collect_merges(table, limits, [&files](const Partition& partition, KeyBounds) {
     std::size_t run_count = partition.runs.size();
-    while (run_count > 0 && &partition.runs[run_count - 1]->get_file() != file) --run_count;
+    while (run_count > 0 && !files.contains(&partition.runs[run_count - 1]->get_file())) --run_count;
     return run_count;
   });
 }

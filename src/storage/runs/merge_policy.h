@@ -23,8 +23,8 @@ struct Merge {
 };
 
 // Returns the next step of merges, in ascending order of partitions, or none if none is due. They
-// bound the runs that a read searches, the tombstones that a scan skips, and the unused parts of
-// files.
+// bound the runs that a read searches, the tombstones that a scan skips, the unused parts of
+// files, and the number of small files.
 std::vector<Merge> select_merges(const PartitionTable& table, const MergeLimits& limits);
 
 }  // namespace interlock::storage

@@ -234,6 +234,36 @@ TEST_F(RowStoreTest, DeletedRowsGiveBackTheirDiskSpace) {
   EXPECT_LE(count_table_bytes(), initial_byte_count / 10);
 }
 
+std::size_t count_table_files(const std::filesystem::path& database_path) {
+  return std::ranges::count_if(std::filesystem::directory_iterator(database_path),
+                               [](const auto& entry) { return entry.path().extension() == ".sst"; });
+}
+
+TEST_F(RowStoreTest, FlushOfAnErasedRangeWritesNoFileForEachKeySpace) {
+  auto store = open_store();
+  for (std::uint64_t key_space = 0; key_space < 16; ++key_space)
+    store->apply_writes(make_puts(1000 * key_space, 1, "row"));
+  std::string batch;
+  kv::append_write(batch, {kv::WriteKind::erase_range, make_key(50'000), make_key(51'000)});
+  store->apply_writes(batch);
+  save_checkpoint(*store, 1);
+  EXPECT_LE(count_table_files(directory / "rows/database-1"), 4);
+}
+
+TEST_F(RowStoreTest, SmallFilesOfAscendingKeysAreMerged) {
+  auto store = open_store();
+  for (std::uint64_t number = 0; number < 60; ++number) {
+    store->apply_writes(make_puts(number, 1, "row"));
+    save_checkpoint(*store, number + 1);
+  }
+  // Each level may keep a series below the minimum for a merge.
+  const auto has_few_files = [&] { return count_table_files(directory / "rows/database-1") < 32; };
+  for (int poll_count = 0; poll_count < 600 && !has_few_files(); ++poll_count)
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  EXPECT_TRUE(has_few_files());
+  EXPECT_EQ(scan_rows(*store, all_keys).size(), 60);
+}
+
 TEST_F(RowStoreTest, PinnedRowsIgnoreLaterWritesAndFlushes) {
   constexpr std::uint64_t key_count = 3000;
   using Model = std::map<std::string, std::string>;

@@ -306,5 +306,19 @@ TEST_F(RunStoreTest, IncompleteDirectoryDoesNotOpen) {
   EXPECT_THROW(open_store(), Error);
 }
 
+TEST_F(RunStoreTest, SmallFilesOfSeparateKeySpacesAreMerged) {
+  constexpr std::uint64_t key_space_count = 100;
+  open_store();
+  for (std::uint64_t index = 0; index < key_space_count; ++index) {
+    const std::uint64_t number = index * keys_per_key_space;
+    store->apply_writes(make_rows(number, number + 1, kv::WriteKind::put));
+    save_checkpoint();
+  }
+  measure_files_after_merges();
+  EXPECT_LT(std::ranges::distance(std::filesystem::directory_iterator(get_store_path())), 40);
+  const kv::KeyRange range{format_key(0), format_key(key_space_count * keys_per_key_space)};
+  EXPECT_EQ(scan_rows(*store, range).size(), key_space_count);
+}
+
 }  // namespace
 }  // namespace interlock::storage
