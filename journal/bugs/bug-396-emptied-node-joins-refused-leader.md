@@ -1,4 +1,4 @@
-# BUG-396 (open): an emptied node that has heard a refused leader keeps the site down
+# BUG-396, K-22: an emptied node that has heard a refused leader kept the site down
 
 **Found by** an independent tester (a model).
 
@@ -10,5 +10,8 @@ The site did not serve, and the log named the emptied node as one that "has run 
 **Failed attempt.** With `receive_verdict()` ignoring refusals while the node is empty, the tester's case passed in its one run. A variant with shorter waits failed 20 of 20 runs; in one that was traced,
 the node had copied the old log, and so was rightly kept apart. The change was dropped. An empty node would have to refuse a diverged leader while it hears a current disk.
 
-**Test.** `test_emptied_node_joins_current_disks` in `tests/cluster/recovery/test_refused_site.py`, expected to fail.
-It failed in 10 of 10 runs. The mark is not strict, because the emptied node must hear the old leader within 3 s.
+**Fix.** An empty node drops the messages of a leader that has diverged or is refused for old disks, unless its recovery is forced. It still votes. A site of two voters is exempt, because its leader could commit nothing.
+
+**Cost.** Such a node is refilled only once its site has been accepted.
+
+**Test.** `test_emptied_node_joins_current_disks` in `tests/cluster/recovery/test_refused_site.py`.

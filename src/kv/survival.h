@@ -27,6 +27,8 @@ RegionId find_critical_region(const Topology::Site& site, NodeSet voters);
 inline constexpr std::size_t min_standby_site_count = 3;
 // It follows "site N" while that site has no region lease.
 inline constexpr std::string_view no_witness_condition = "is not witnessed by any other site";
+// It begins the problem of a site that waits for another one to accept its disks.
+inline constexpr std::string_view no_acceptance_condition = "no other site has accepted the data";
 
 // Throws Error if there are too few sites for survival standby, or two have one home region.
 void check_standby_sites(const Topology& topology);

@@ -193,6 +193,15 @@ storage::NodeIdentity make_identity(const NodeOptions& options) {
   return identity;
 }
 
+std::shared_ptr<const storage::PositionFile> open_position_file(const NodeOptions& options) {
+  try {
+    return std::make_shared<const storage::PositionFile>(options.data_directory);
+  } catch (const Error& error) {
+    spdlog::warn("the next start of this node counts as a reboot: {}", error.what());
+    return nullptr;
+  }
+}
+
 void initialize_data_directory(const NodeOptions& options) {
   const storage::NodeIdentity identity = make_identity(options);
   const kv::Topology& topology = options.config.topology;
@@ -203,6 +212,10 @@ void initialize_data_directory(const NodeOptions& options) {
                 "Start the node with an empty data directory: it copies its site's data");
   }
   storage::initialize_data_directory(options.data_directory, identity);
+  // Only other sites can tell whether a site was bootstrapped again by mistake.
+  if (topology.get_sites().size() > 1) return;
+  const proto::RaftPositionRecord empty_log;
+  if (const auto file = open_position_file(options)) file->write_record(&empty_log);
 }
 
 int run_node(const NodeOptions& options) {

@@ -2,10 +2,12 @@
 
 #include <filesystem>
 #include <functional>
+#include <memory>
 
 #include "base/ids.h"
 #include "node/config.h"
 #include "storage/data_directory.h"
+#include "storage/position_file.h"
 
 namespace interlock::node {
 
@@ -23,6 +25,9 @@ struct NodeOptions {
 
 // Throws Error if the cluster has no node at options.address.
 storage::NodeIdentity make_identity(const NodeOptions& options);
+
+// Logs the cause and returns null if shared memory is unavailable. A node runs without the record.
+std::shared_ptr<const storage::PositionFile> open_position_file(const NodeOptions& options);
 
 // Makes options.data_directory, which must be missing or empty, the directory of a founding node
 // of a new cluster. Call it once for each node. Without it, a node that starts on an empty

@@ -127,6 +127,10 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
   replica_options.on_copy_state_changed = [this](CopyState state) {
     directory_.get_copy_mark().set_state(state);
   };
+  if (const auto file = open_position_file(options)) {
+    replica_options.load_position = [file] { return file->read_record(); };
+    replica_options.save_position = [file](const auto* record) { file->write_record(record); };
+  }
   replica_ = site::create_replica(replica_options, *log_store_, *row_store_, *executor_, *this);
 }
 

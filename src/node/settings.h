@@ -36,7 +36,7 @@ struct Settings {
   std::string wan_congestion_control = "bbr";
   bool rebalances_clients = false;
   bool is_tls_required_on_loopback = false;
-  bool requires_acceptance = false;  // See site::ReplicaOptions.
+  std::optional<bool> requires_acceptance;  // See site::ReplicaOptions.
 };
 
 // Adds `assignment`, which has the form KEY=VALUE, to `values`. Throws Error if the key is unknown

@@ -15,7 +15,7 @@ Campaign::Campaign(NodeState& node, Phase phase, std::uint64_t round,
                                   .is_granted = true,
                                   .is_admitted = !node.is_recovering,
                                   .is_recovering = node.is_recovering,
-                                  .is_initialized = node.log.get_hard_state().is_initialized,
+                                  .is_initialized = node.has_data_for(node.log.get_last_position()),
                                   .allows_forced_recovery = node.options.force_recovery};
 }
 

@@ -25,11 +25,16 @@ Consensus::Consensus(NodeState& node, Applier& applier, kv::RowStore& row_store,
       applier_(applier),
       random_(seed),
       follower_(node, applier, row_store),
+      position_recorder_(node, follower_),
       witness_(node),
       generation_guard_(node),
       election_deadline_(node.now) {
   node_.commit_index = std::max(node_.commit_index, node_.log.get_implied_commit_index());
   start_incarnation();
+  position_recorder_.load_record();
+  node_.log.set_write_handler([this] { position_recorder_.save_record(); });
+  // A late response to an earlier process of this incarnation must match no round.
+  campaign_count_ = node_.start_count << 32;
 }
 
 Role Consensus::get_role() const {
@@ -45,6 +50,7 @@ TimePoint Consensus::get_next_deadline() const {
 
 void Consensus::start_incarnation() {
   node_.incarnation = random_.draw_bits() | 1;
+  node_.start_count = 0;
   node_.is_recovering = true;
 }
 
@@ -161,9 +167,19 @@ void Consensus::receive_stop_response(NodeId source, const proto::RaftMessage& m
   if (message.recorded_stop_id() == stop_->id) stop_->is_recorded = true;
   const bool answers_probe = message.destination_incarnation() == node_.incarnation &&
                              message.vote_response().round() == stop_->probe_round;
-  if (answers_probe && !stop_->witness && !message.is_recovering() &&
-      (source == contact_node_ || node_.now >= stop_->preference_deadline)) {
-    stop_->witness = {source, message.incarnation()};
+  if (!answers_probe || stop_->witness || stop_->is_recorded || message.is_recovering()) return;
+  stop_->answering_voters.insert(source);
+  // Only one of the two records may continue this incarnation. The position record needs no other
+  // node, but a reboot erases it. So a witness is better if no majority could admit the next
+  // process.
+  const bool is_resumable = position_recorder_.is_resumable();
+  if (is_resumable && node_.get_configuration().is_quorum(stop_->answering_voters)) {
+    stop_->is_recorded = true;
+  } else if ((source == contact_node_ && !is_resumable) ||
+             node_.now >= stop_->preference_deadline) {
+    position_recorder_.forbid_resumption();
+    position_recorder_.save_record();
+    stop_->witness = {source, message.incarnation(), message.start_count()};
     stop_->send_time = node_.now;
   }
 }
@@ -190,6 +206,8 @@ void Consensus::send_stop_record() {
   proto::RaftStopRecord& record = *message.mutable_stop_record();
   record.set_stop_id(stop_->id);
   record.set_incarnation(node_.incarnation);
+  record.set_start_count(node_.start_count);
+  record.set_witness_start_count(stop_->witness->start_count);
   record.set_term(node_.get_term());
   record.set_forced_recovery_term(node_.log.get_hard_state().forced_recovery_term);
   record.set_last_index(node_.log.get_last_position().index);
@@ -244,6 +262,7 @@ void Consensus::receive_resumption_offer(NodeId source, const proto::RaftMessage
   has_voted_ = true;
   campaign_count_ = std::max(campaign_count_, record.campaign_count());
   node_.incarnation = record.incarnation();
+  node_.start_count = record.start_count();
   node_.finish_recovery();
   node_.callbacks.log_event(
       fmt::format("resumed after a graceful stop, which node={} witnessed at index={}", source,
@@ -258,6 +277,7 @@ void Consensus::receive_leader_message(NodeId source, proto::RaftMessage& messag
   leader_id_ = source;
   has_voted_ = true;
   failed_election_count_ = 0;
+  is_recovery_blocked_ = false;
   leader_contact_time_ = node_.now;
   if (!node_.is_recovering) node_.options.force_recovery = false;
   reset_election_deadline(node_.options.election_timeout);
@@ -304,7 +324,7 @@ void Consensus::receive_vote_request(NodeId source, const proto::RaftMessage& me
   proto::RaftVoteResponse& response = *reply.mutable_vote_response();
   response.set_round(request.round());
   response.set_is_granted(is_granted);
-  response.set_is_initialized(hard_state.is_initialized);
+  response.set_is_initialized(node_.has_data_for({request.last_term(), request.last_index()}));
   response.set_allows_forced_recovery(node_.options.force_recovery);
   if (!is_granted || request.is_pre_vote()) {
     node_.send_message(source, std::move(reply));
@@ -360,7 +380,8 @@ void Consensus::handle_election_timeout() {
 void Consensus::report_blocked_recovery() {
   const NodeSet missing_logs = campaign_->list_missing_logs();
   const bool is_log_outdated = generation_guard_.is_log_outdated();
-  if (!node_.is_recovering || (missing_logs.empty() && !is_log_outdated) ||
+  is_recovery_blocked_ = true;
+  if (node_.is_caught_up() || (missing_logs.empty() && !is_log_outdated) ||
       node_.now < next_report_time_) {
     return;
   }
@@ -372,8 +393,9 @@ void Consensus::report_blocked_recovery() {
   }
   const LogPosition last = node_.log.get_last_position();
   node_.callbacks.log_event(fmt::format(
-      "recovery is blocked: nodes {} do not answer or have empty disks. Start them with their data "
-      "to lose nothing. With --force-recovery, the writes that only they held are lost, even if "
+      "recovery is blocked: nodes {} do not answer, or have empty or old disks. Start them with "
+      "their data to lose nothing. With --force-recovery, the writes that only they held are lost, "
+      "even if "
       "they were acknowledged. This node's log ends at index={} of term={}",
       format_nodes(missing_logs), last.index, last.term));
 }
@@ -419,6 +441,7 @@ void Consensus::become_leader(Quorum quorum) {
   const bool allows_forced_recovery = node_.options.force_recovery;
   node_.finish_recovery();
   node_.options.force_recovery = allows_forced_recovery;
+  node_.is_catching_up = false;
   campaign_.reset();
   leader_id_ = node_.membership.node;
   failed_election_count_ = 0;

@@ -12,6 +12,7 @@
 #include "raft/generation_guard.h"
 #include "raft/leader.h"
 #include "raft/node_state.h"
+#include "raft/position_recorder.h"
 #include "raft/status.h"
 #include "raft/stop_witness.h"
 
@@ -42,6 +43,14 @@ class Consensus {
   bool request_stop();
   bool is_stop_recorded() const { return stop_ && stop_->is_recorded; }
 
+  PositionRecorder& get_position_recorder() { return position_recorder_; }
+  const PositionRecorder& get_position_recorder() const { return position_recorder_; }
+  bool is_blocked_by_old_disk() const {
+    return node_.lost_position && leader_id_ == 0 && !node_.options.force_recovery &&
+           (is_recovery_blocked_ ||
+            node_.get_configuration().voters == NodeSet{node_.membership.node});
+  }
+
   void receive_message(NodeId source, proto::RaftMessage& message);
   // Acts on timers and on completed store operations.
   void advance();
@@ -57,6 +66,7 @@ class Consensus {
   struct Contact {
     NodeId node = 0;
     Incarnation incarnation = 0;
+    std::uint64_t start_count = 0;
   };
 
   struct Stop {
@@ -64,6 +74,7 @@ class Consensus {
     std::uint64_t probe_round = 0;
     TimePoint send_time;
     TimePoint preference_deadline;  // Until then, only contact_node_ can become the witness.
+    NodeSet answering_voters;       // Those that are not recovering.
     // It never changes once set: a record that seems lost may have arrived.
     std::optional<Contact> witness;
     bool is_recorded = false;
@@ -100,6 +111,7 @@ class Consensus {
   Follower follower_;
   std::optional<Campaign> campaign_;
   std::optional<Leader> leader_;
+  PositionRecorder position_recorder_;
   StopWitness witness_;
   GenerationGuard generation_guard_;
   NodeId contact_node_ = 0;   // The latest voter that sent a message and was not recovering.
@@ -113,6 +125,7 @@ class Consensus {
   bool is_resignation_requested_ = false;
   Term min_campaign_term_;
   TimePoint next_report_time_;
+  bool is_recovery_blocked_ = false;
   bool has_voted_ = true;  // In the current term. The previous incarnation may have.
   // This node voted in a forced election of the current term, with the candidate's history.
   bool has_joined_forced_recovery_ = false;

@@ -41,6 +41,7 @@ bool Follower::receive_leader_state(NodeId leader, const proto::RaftMessage& mes
   if (session_.leader == 0) {
     session_.initial_generation = message.generation().committed();
     session_.initial_configuration_index = message.generation().committed_index();
+    session_.initial_commit_index = state.commit_index();
     const LogPosition end = node_.log.get_last_position();
     const proto::RaftBranch& branch = state.branch();
     session_.is_beyond_branch =
@@ -229,9 +230,14 @@ void Follower::send_responses() {
   }
   // Once a node reports that it has caught up, another may lose its disk. So a crash must no longer
   // leave this one marked as empty.
+  const bool was_caught_up = node_.is_caught_up();
   if (is_admitted && node_.log.is_hard_state_durable()) {
     node_.finish_recovery();
     session_.is_response_due = true;
+  }
+  if (durable_index != 0 && durable_index >= session_.initial_commit_index)
+    node_.is_catching_up = false;
+  if (!was_caught_up && node_.is_caught_up()) {
     node_.callbacks.log_event(
         fmt::format("caught up with leader={} at index={}", session_.leader, durable_index));
   }

@@ -56,6 +56,7 @@ class Follower {
     // Of the leader's committed configuration, in its first message.
     std::uint64_t initial_generation = 0;
     LogIndex initial_configuration_index = 0;
+    LogIndex initial_commit_index = 0;  // In that message too.
     LogIndex admission_index = 0;
     LogIndex matched_index = 0;
     LogIndex reported_durable_index = 0;

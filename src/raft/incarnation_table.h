@@ -10,7 +10,7 @@
 
 namespace interlock::raft {
 
-// A random number that identifies one start of a node. 0 means none.
+// A random number that a node draws whenever it starts to recover. 0 means none.
 using Incarnation = std::uint64_t;
 
 inline constexpr std::size_t node_id_limit = 64;  // Every id is below it.
@@ -33,7 +33,7 @@ class IncarnationTable {
   void set_restart_term(Term term) { restart_term_ = term; }
   bool operator==(const IncarnationTable&) const = default;
 
-  // `Message` is RaftLeaderState or RaftStopRecord.
+  // `Message` is RaftLeaderState, RaftStopRecord or RaftPositionRecord.
   template <typename Message>
   void write_to(Message& message, NodeSet founding_voters) const {
     message.set_restart_term(restart_term_);

@@ -195,7 +195,17 @@ bool Leader::start_transfer_among(NodeSet candidates, bool waits_for_apply) {
 void Leader::receive_response(NodeId source, const proto::RaftMessage& message) {
   if (!node_.get_configuration().get_members().contains(source)) return;
   if (message.incarnation() == node_.admitted_incarnations.get_incarnation(source)) {
-    get_replicator(source)->receive_response(message);
+    std::unique_ptr<Replicator>& replicator = get_replicator(source);
+    const std::uint64_t start_count = replicator->get_start_count().value_or(message.start_count());
+    if (message.start_count() < start_count) return;
+    if (message.start_count() > start_count) {
+      // The new process has only what the previous one had stored, and no part of a snapshot.
+      ++counters_.sequence;
+      replicator = std::make_unique<Replicator>(node_, applier_, counters_, source,
+                                                replicator->get_admission());
+    }
+    replicator->set_start_count(message.start_count());
+    replicator->receive_response(message);
   } else if (message.is_recovering() && message.follower_response().sequence() >=
                                             get_replicator(source)->get_first_sequence()) {
     admit_incarnation(source, message.incarnation());

@@ -143,6 +143,7 @@ void Log::reset(LogPosition base, Configuration configuration) {
   cache_bytes_ = 0;
   for (PendingWrite& write : pending_writes_) write.last_index = 0;
   ++generation_;
+  write_handler_();
   // If a crash comes first, the constructor repeats the reset.
   store_.reset(base.index + 1, [] {});
 }
@@ -167,6 +168,7 @@ void Log::flush() {
   pending_writes_.push_back({last_index_, !is_hard_state_flushed_});
   is_hard_state_flushed_ = true;
   flushed_index_ = last_index_;
+  write_handler_();
   store_.append(std::move(write), lifetime_.bind_callback([this] {
     durable_index_ = std::max(durable_index_, pending_writes_.front().last_index);
     pending_writes_.pop_front();

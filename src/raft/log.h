@@ -3,8 +3,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/ids.h"
@@ -32,6 +34,9 @@ class Log {
   Log(LogStore& store, LogPosition checkpoint, const Configuration& configuration = {});
   Log(const Log&) = delete;
   Log& operator=(const Log&) = delete;
+
+  // `handler` runs before each later write or reset reaches the store.
+  void set_write_handler(std::function<void()> handler) { write_handler_ = std::move(handler); }
 
   const HardState& get_hard_state() const { return hard_state_; }
   void set_hard_state(const HardState& hard_state);
@@ -94,6 +99,7 @@ class Log {
   void append_term(Term term);
 
   LogStore& store_;
+  std::function<void()> write_handler_ = [] {};
   HardState hard_state_;
   bool is_hard_state_flushed_ = true;
   std::vector<LogPosition> term_starts_;       // The base, then the first entry of each later term.

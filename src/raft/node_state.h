@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "base/ids.h"
@@ -20,17 +21,23 @@ struct NodeState {
   const Configuration& get_committed_configuration() const {
     return log.get_configuration(commit_index);
   }
+  bool is_caught_up() const { return !is_recovering && !is_catching_up; }
   bool is_voter() const { return get_configuration().voters.contains(membership.node); }
   // Returns the known voters whose promotions this node's log lacks.
   NodeSet get_unlogged_voters() const {
     return known_voters - get_configuration().voters - get_configuration().removed_voters;
   }
   bool is_term_forced() const { return log.get_hard_state().forced_recovery_term == get_term(); }
+  // False if this node's disk counts as empty in the election of a log that ends at `position`.
+  bool has_data_for(LogPosition position) const {
+    return log.get_hard_state().is_initialized && (!lost_position || position >= *lost_position);
+  }
 
   // Adds the sender's fields to `message`.
   void send_message(NodeId destination, proto::RaftMessage message, bool is_bulk = false) const {
     message.set_term(get_term());
     message.set_incarnation(incarnation);
+    message.set_start_count(start_count);
     message.set_is_recovering(is_recovering);
     if (get_configuration().generation != 0) {
       proto::RaftGeneration& generation = *message.mutable_generation();
@@ -44,6 +51,7 @@ struct NodeState {
 
   void finish_recovery() {
     is_recovering = false;
+    lost_position.reset();
     options.force_recovery = false;
     mark_initialized();
   }
@@ -69,7 +77,12 @@ struct NodeState {
   // from the latest leader, and so includes every admission in `log`.
   IncarnationTable admitted_incarnations;
   Incarnation incarnation = 0;
+  std::uint64_t start_count = 0;  // See proto::RaftMessage.
   bool is_recovering = true;
+  // It counts again, but may lack what was committed while no process ran.
+  bool is_catching_up = false;
+  // While it recovers: an entry that it had stored, and that its disk has lost.
+  std::optional<LogPosition> lost_position;
   bool has_readers = false;                   // See ReplicatedLog::set_has_readers().
   LogIndex site_retained_index = UINT64_MAX;  // See ReplicatedLog::set_site_retained_index().
   NodeSet known_voters;                       // See ReplicatedLog::set_known_voters().

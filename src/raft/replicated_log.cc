@@ -41,6 +41,7 @@ class Driver final : public ReplicatedLog {
   void process_pending_work(TimePoint now) override {
     if (!last_call_time_ && applier_.get_applied_index() > 0) applier_.restore_checkpoint();
     advance_clock(now);
+    consensus_.get_position_recorder().save_record();  // Writes complete only between two calls.
     for (auto& [source, message] : inbox_) consensus_.receive_message(source, message);
     inbox_.clear();
     consensus_.advance();
@@ -56,6 +57,7 @@ class Driver final : public ReplicatedLog {
     notify_leadership_progress();
     consensus_.flush();
     release_entries();
+    consensus_.get_position_recorder().save_record();
   }
 
   TimePoint get_next_deadline() const override {
@@ -144,6 +146,10 @@ class Driver final : public ReplicatedLog {
 
   bool record_stop() override { return consensus_.request_stop(); }
 
+  void set_position_recorded(bool is_recorded) override {
+    consensus_.get_position_recorder().set_enabled(is_recorded);
+  }
+
   void request_checkpoint() override { applier_.request_checkpoint(); }
   void set_member_retention_timeout(Duration timeout) override {
     node_.member_retention_timeout = timeout;
@@ -163,11 +169,13 @@ class Driver final : public ReplicatedLog {
             .commit_index = node_.commit_index,
             .applied_index = applier_.get_applied_index(),
             .checkpoint_index = applier_.get_checkpoint_index(),
-            .is_recovering = node_.is_recovering || !node_.is_voter(),
-            .is_caught_up = !node_.is_recovering,
+            .is_recovering = !node_.is_caught_up() || !node_.is_voter(),
+            .is_caught_up = node_.is_caught_up(),
             .forced_recovery_term = node_.log.get_hard_state().forced_recovery_term,
             .restart_term = node_.admitted_incarnations.get_restart_term(),
             .is_stop_recorded = consensus_.is_stop_recorded(),
+            .is_position_recorded = consensus_.get_position_recorder().is_enabled(),
+            .is_blocked_by_old_disk = consensus_.is_blocked_by_old_disk(),
             .voters = configuration.voters,
             .learners = configuration.learners,
             .is_configuration_committed =
@@ -199,7 +207,7 @@ class Driver final : public ReplicatedLog {
   // Applying many entries at once is cheaper, and nothing waits for a follower without readers.
   TimePoint get_apply_time() const {
     const bool is_deferred =
-        consensus_.get_role() == Role::follower && !node_.has_readers && !node_.is_recovering;
+        consensus_.get_role() == Role::follower && !node_.has_readers && node_.is_caught_up();
     return is_deferred ? deferred_apply_time_ : node_.now;
   }
 

@@ -22,7 +22,7 @@
 
 namespace interlock::raft {
 
-// Neither function may call back into the log.
+// No function may call back into the log.
 struct Callbacks {
   // Best effort: the message may be lost, delayed, reordered or repeated.
   std::function<void(NodeId destination, proto::RaftMessage message, bool is_bulk)> send_message;
@@ -30,6 +30,12 @@ struct Callbacks {
   std::function<void(std::string_view message)> log_event;
   // Returns the part of a proposed `payload` that a permanent learner needs.
   std::function<std::string_view(std::string_view payload)> get_learner_payload = std::identity();
+  // Read and replace the record of PositionRecorder, which must outlast a crash of the process and
+  // not follow a rollback of its disk. Null erases it. It may get lost between two processes.
+  std::function<std::optional<proto::RaftPositionRecord>()> load_position = [] {
+    return std::nullopt;
+  };
+  std::function<void(const proto::RaftPositionRecord*)> save_position = [](const auto*) {};
 };
 
 // One node's Raft log: it drives consensus, the stores, checkpoints and snapshots, and applies
@@ -100,8 +106,14 @@ class ReplicatedLog {
 
   // Ends this node's part in the protocol, and leaves its state with another member, so that its
   // next process counts again even if no majority can admit it. Status::is_stop_recorded shows
-  // success. Returns false, and does nothing, if the node does not count or has heard no other.
+  // success, or that the position record suffices. Returns false, and does nothing, if the node
+  // does not count or has heard no other.
   virtual bool record_stop() = 0;
+
+  // Starts or ends the position record, by which the next process proves that its disk is current.
+  // It starts enabled if this process has proven that. Enable it only while the disk holds all that
+  // this node has acknowledged, and every member supports cluster version 6.
+  virtual void set_position_recorded(bool is_recorded) = 0;
 
   // A follower with readers gets every entry, and every advance of the commit index, at once.
   virtual void set_has_readers(bool has_readers) = 0;

@@ -46,6 +46,10 @@ class Replicator {
              Admission admission);
 
   NodeId get_follower() const { return follower_; }
+  const Admission& get_admission() const { return admission_; }
+  // Of the follower's latest process that has responded, if any has.
+  std::optional<std::uint64_t> get_start_count() const { return start_count_; }
+  void set_start_count(std::uint64_t start_count) { start_count_ = start_count; }
   // Responses with a lower sequence may come from an earlier incarnation.
   std::uint64_t get_first_sequence() const { return first_sequence_; }
   // Both return 0 while the follower is recovering.
@@ -91,6 +95,7 @@ class Replicator {
   LogCursor cursor_;
   std::optional<SnapshotSender> snapshot_;
 
+  std::optional<std::uint64_t> start_count_;
   bool is_recovering_ = true;
   bool has_responded_ = false;
   bool has_readers_ = false;

@@ -5,8 +5,10 @@
 namespace interlock::raft {
 
 void StopWitness::receive_record(NodeId source, const proto::RaftMessage& message) {
-  if (message.destination_incarnation() != node_.incarnation) return;
   const proto::RaftStopRecord& record = message.stop_record();
+  if (message.destination_incarnation() != node_.incarnation ||
+      record.witness_start_count() != node_.start_count)
+    return;
   if (stop_ids_.insert(record.stop_id()).second) stops_[source] = {record};
   proto::RaftMessage reply;
   reply.set_recorded_stop_id(record.stop_id());

@@ -16,7 +16,7 @@ namespace interlock::raft {
 // others to admit it. A stop record is a second way: it says which term and log the disk must have.
 // A process that meets it may continue the stopped incarnation, which then merely seems to have
 // been paused. That is safe only if at most one process ever does. So a node leaves its record with
-// one incarnation of one witness, which keeps it in memory and offers it to one process.
+// one process of one witness, which keeps it in memory and offers it to one process.
 class StopWitness {
  public:
   explicit StopWitness(const NodeState& node) : node_(node) {}

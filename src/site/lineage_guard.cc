@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/serialization.h"
 #include "kv/forced_recovery.h"
+#include "kv/survival.h"
 
 namespace interlock::site {
 namespace {
@@ -117,10 +118,64 @@ void LineageGuard::set_topology(const kv::Topology& topology) {
   other_sites_ = topology.get_data_sites() - SiteSet{options_.address.site};
   is_site_added_ = topology.get_site(options_.address.site).is_added;
   refusing_sites_ &= topology.get_sites().get_mask();
-  if (!other_sites_.empty()) return;
+}
+
+void LineageGuard::record_current_disk() {
+  current_nodes_.insert(options_.address.node);
+  if (copy_state_.kind == CopyKind::copy) set_copy_state({});
+}
+
+void LineageGuard::update_acceptance(const raft::Status& status, TimePoint now) {
+  if (!start_time_) start_time_ = now;
+  if (refusing_sites_ != 0 || is_fenced()) current_nodes_.erase(options_.address.node);
+  if (!leadership_) {
+    if (status.leader == 0) acceptance_ = proto::ACCEPTANCE_PENDING;
+    return;
+  }
+  // The first leader after a restart has compared its log with that of every voter.
+  if (2 * (status.voters & current_nodes_).size() >= status.voters.size()) is_proven_ = true;
+  if (other_sites_.empty() && (is_proven_ || now >= *start_time_ + acceptance_timeout))
+    accept_only_site();
+  if (is_awaiting_acceptance(now)) {
+    acceptance_ = proto::ACCEPTANCE_PENDING;
+  } else if (is_site_refused()) {
+    acceptance_ =
+        lacks_required_acceptance() ? proto::ACCEPTANCE_MISSING : proto::ACCEPTANCE_PENDING;
+  } else {
+    acceptance_ = proto::ACCEPTANCE_GIVEN;
+    current_nodes_.insert(options_.address.node);
+  }
+}
+
+void LineageGuard::accept_only_site() {
   is_accepted_ = is_acceptance_confirmed_ = true;
   needs_acceptance_ = false;
   set_copy_kind(CopyKind::original);
+}
+
+void LineageGuard::receive_disk_state(NodeId source, const proto::LineageStamp& stamp,
+                                      const raft::Status& status) {
+  stamp.has_current_disk() ? current_nodes_.insert(source) : current_nodes_.erase(source);
+  if (source != status.leader) return;
+  acceptance_ = stamp.acceptance();
+  if (acceptance_ != proto::ACCEPTANCE_GIVEN || !status.is_caught_up || refusing_sites_ != 0)
+    return;
+  current_nodes_.insert(options_.address.node);
+  if (other_sites_.empty()) accept_only_site();
+}
+
+bool LineageGuard::lacks_required_acceptance() const {
+  if (!leadership_) return acceptance_ == proto::ACCEPTANCE_MISSING;
+  // A site that sends its log to witnesses serves only once they have compared it.
+  return !is_accepted_ && !other_sites_.empty() &&
+         options_.requires_acceptance.value_or(!is_proven_ && !state_.get_standby().is_streaming());
+}
+
+std::string LineageGuard::describe_old_disk() const {
+  return fmt::format(
+      "site {0} runs on old disks, which lack entries that its nodes had stored. Start site {0} "
+      "with its current disks. To accept the loss, restart one of its nodes with --force-recovery",
+      options_.address.site);
 }
 
 std::string LineageGuard::describe_refusal() const {
@@ -134,10 +189,10 @@ std::string LineageGuard::describe_refusal() const {
   if (refusing_sites_ != 0) return problem_;
   if (!is_copy()) {
     return fmt::format(
-        "no other site has accepted the data of site {0} since its leader's node started, which "
-        "node.require_acceptance=true demands. Start another site. If the disks of site {0} are "
-        "current, you can instead restart its nodes without that setting",
-        options_.address.site);
+        "{1} of site {0} since its nodes started, and their disks "
+        "may be old. Start another site. If the disks of site {0} are current, you can instead "
+        "restart its nodes with node.require_acceptance=false",
+        options_.address.site, kv::no_acceptance_condition);
   }
   return fmt::format(
       "the data directories of site {0} are copies, which may be old. It serves once all other "
@@ -194,10 +249,14 @@ void LineageGuard::record_leadership_start(const raft::Status& status, TimePoint
       status.term, status.applied_index, status.forced_recovery_term,
       lineage.term_starts().empty() ? applied_term_ : Term{lineage.earlier_release_term()}, now};
   // Only a forced election leads to the repair. The option alone causes none beside a leader.
-  if (status.forced_recovery_term == status.term) set_copy_kind(CopyKind::original);
+  if (status.forced_recovery_term == status.term) {
+    set_copy_kind(CopyKind::original);
+    is_proven_ = true;
+  }
+  acceptance_ = proto::ACCEPTANCE_PENDING;
   if (is_copy()) {
     set_copy_kind(CopyKind::diverged);
-    log_event_(describe_refusal());
+    if (!other_sites_.empty()) log_event_(describe_refusal());
   }
   // Removed nodes of two sites accept each other, until a current node answers their leaders.
   if (!is_acceptance_confirmed_) {
@@ -238,6 +297,10 @@ void LineageGuard::stamp_message(SiteId destination, proto::PeerMessage& message
   proto::SitePosition& position = *stamp.mutable_position();
   position.set_site_id(state_.get_lineage().site_id());
   position.set_restore_term(state_.get_lineage().restore_term());
+  if (destination == options_.address.site) {
+    stamp.set_has_current_disk(has_current_disk());
+    if (leadership_) stamp.set_acceptance(acceptance_);
+  }
   if (destination == options_.address.site || !leadership_) return;
   if (const proto::SitePosition& known = peers_[destination - 1].position;
       known.restore_term() != 0) {
@@ -291,6 +354,11 @@ bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& m
       (stamp.takeover_term() > get_takeover_term() ||
        (stamp.takeover_term() == get_takeover_term() && is_copy())))
     set_copy_state({CopyKind::original, stamp.branch_id()});
+  // Old data would keep this node apart from the current disks. But a leader of two voters needs it
+  // for the first entry, without which no other site can accept that leader.
+  if (is_empty() && message.raft().has_leader_state() && status.voters.size() > 2 &&
+      (stamp.has_diverged() || stamp.has_old_disks()) && !stamp.is_recovery_forced())
+    return false;
   if (conflict == proto::CONFLICT_NONE && is_from_other_branch(stamp)) {
     const bool is_source_old = stamp.has_diverged() || stamp.has_old_disks();
     report_conflict(
@@ -303,6 +371,7 @@ bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& m
   }
   if (conflict == proto::CONFLICT_NONE) {
     compare_copy_state(source.node, stamp, status);
+    receive_disk_state(source.node, stamp, status);
     return true;
   }
   const bool is_count =
@@ -538,6 +607,7 @@ void LineageGuard::add_heard_positions(proto::EntryPayload& entry) {
 }
 
 bool LineageGuard::is_awaiting_acceptance(TimePoint now) const {
+  if (other_sites_.empty()) return leadership_ && needs_acceptance_;
   const bool may_get_objection =
       now < objection_deadline_ && (has_silent_node_ || !is_accepted_by_all());
   return (needs_acceptance_ || may_get_objection || is_copy()) && refusing_sites_ == 0 &&

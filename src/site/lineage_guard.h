@@ -41,7 +41,7 @@ class LineageGuard {
     CopyState copy_state;  // These two are as in ReplicaOptions.
     std::function<void(CopyState)> on_copy_state_changed;
     bool is_recovery_forced = false;
-    bool requires_acceptance = false;  // As in ReplicaOptions.
+    std::optional<bool> requires_acceptance;  // As in ReplicaOptions.
   };
 
   LineageGuard(const Options& options, const ReplicatedState& state,
@@ -49,6 +49,14 @@ class LineageGuard {
 
   // Until it is called, the cluster has its founding sites.
   void set_topology(const kv::Topology& topology);
+
+  // Call it at the start if the position record shows that the disk is current.
+  void record_current_disk();
+  // True if this node's disk holds all that it has acknowledged of a history that was served.
+  bool has_current_disk() const { return current_nodes_.contains(options_.address.node); }
+  // Call it before each use of the acceptance. While this node leads, the topology must be at least
+  // that of its log.
+  void update_acceptance(const raft::Status& status, TimePoint now);
 
   void record_leadership_start(const raft::Status& status, TimePoint now);
   void record_leadership_end() { leadership_.reset(); }
@@ -83,8 +91,9 @@ class LineageGuard {
   // topology. The leaders that accept this site may then be removed nodes too.
   void set_has_silent_node(bool has_silent_node) { has_silent_node_ = has_silent_node; }
   // True for a moment after a whole site has started, until all other sites have accepted its data
-  // and no node is silent, or one has and no other objects. If none answers, it serves anyway,
-  // unless its files are copies, or with Options::requires_acceptance.
+  // and no node is silent, or one has and no other objects. If none answers, it serves only
+  // if its disks are proven current. The only site of a cluster needs no acceptance, but without
+  // that proof it waits as long for nodes that its log does not name.
   bool is_awaiting_acceptance(TimePoint now) const;
   // True if another site refuses this site's data, if that is a copy that not all other sites have
   // accepted, or if it lacks a required acceptance. It must then not be served.
@@ -99,8 +108,9 @@ class LineageGuard {
   std::string describe_refusal() const;
   // Describes the last conflict that keeps this node from serving. Empty if there was none.
   std::string get_problem() const {
-    return is_fenced() || lacks_required_acceptance() ? describe_refusal() : problem_;
+    return is_fenced() || acceptance_ == proto::ACCEPTANCE_MISSING ? describe_refusal() : problem_;
   }
+  std::string describe_old_disk() const;
 
  private:
   struct Leadership {
@@ -140,9 +150,10 @@ class LineageGuard {
   }
   bool is_copy() const { return copy_state_.kind != CopyKind::original; }
   bool is_fenced() const { return is_fenced_ || state_.get_lineage().is_fenced(); }
-  bool lacks_required_acceptance() const {
-    return options_.requires_acceptance && leadership_ && !is_accepted_;
-  }
+  bool lacks_required_acceptance() const;
+  void accept_only_site();
+  void receive_disk_state(NodeId source, const proto::LineageStamp& stamp,
+                          const raft::Status& status);
   bool precedes_restore(const proto::SitePosition& own_site, const raft::Status& status) const;
   bool is_empty() const { return get_origin() == 0 && !has_log_entries_; }
   Term get_takeover_term() const;  // As in proto::LineageStamp.
@@ -171,6 +182,11 @@ class LineageGuard {
   bool is_acceptance_confirmed_;
   Term accepted_term_;
   TimePoint confirmation_time_ = TimePoint::max();  // For accepted_term_.
+  NodeSet current_nodes_;                           // Of this site, as each last reported.
+  // Such disks intersect every majority, or an operator has forced a recovery.
+  bool is_proven_ = false;
+  proto::SiteAcceptance acceptance_ = proto::ACCEPTANCE_PENDING;  // According to the leader.
+  std::optional<TimePoint> start_time_;
   bool is_fenced_ = false;
   TimePoint objection_deadline_;
   bool has_silent_node_ = false;

@@ -92,7 +92,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                                 std::move(envelope));
              },
              [this](std::string_view message) { environment_.log_event(message); },
-             strip_witnessed_entries})),
+             strip_witnessed_entries, options.load_position, options.save_position})),
         node_monitor_(
             options.address, options.topology, static_cast<std::uint32_t>(random_.draw_bits()),
             options.raft.election_timeout, failure_detector_,
@@ -106,6 +106,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                  },
              .transfer_leadership = std::bind_front(&ReplicaImpl::transfer_leadership, this)}) {
     raft_log_->set_site_retained_index(0);  // Until a leader knows the positions of the mirrors.
+    if (raft_log_->get_status().is_position_recorded) lineage_guard_.record_current_disk();
     follow_topology();
   }
 
@@ -165,6 +166,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       return;
     }
     update_node_monitor();
+    update_acceptance();
     if (leader_ && !early_requests_.empty()) release_early_requests();
     if (leader_) leader_->run_pending_work();
     if (leader_ && leader_->is_stream_pending() && lineage_guard_.is_leader_accepted())
@@ -233,8 +235,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
             is_isolated,
             is_unwitnessed
                 ? fmt::format("site {} {}", options_.address.site, kv::no_witness_condition)
-            : is_serving ? ""
-                         : lineage_guard_.get_problem(),
+            : is_serving                    ? ""
+            : status.is_blocked_by_old_disk ? lineage_guard_.describe_old_disk()
+                                            : lineage_guard_.get_problem(),
             node_monitor_.get_silent_nodes(),
             node_monitor_.get_recovering_nodes(),
             lineage_guard_.get_repair_term(),
@@ -318,6 +321,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void on_leadership_acquired(Term term) override {
     lineage_guard_.record_leadership_start(raft_log_->get_status(), environment_.get_time());
     update_membership();  // An earlier term may have changed the topology.
+    update_acceptance();
     recovery_wait_deadline_ = environment_.get_time() + kv::recovery_wait_timeout;
     state_.get_versions().start_history(environment_.get_time());
     publish_own_view();
@@ -392,8 +396,28 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     node_monitor_.set_drained(membership_.is_own_node_replaced() && !has_clients_);
   }
 
+  // With survival "standby", the witnesses tell which disks are current.
+  void update_acceptance() {
+    const raft::Status status = raft_log_->get_status();
+    if (!std::exchange(is_blocked_by_old_disk_, status.is_blocked_by_old_disk) &&
+        is_blocked_by_old_disk_) {
+      environment_.log_event(
+          fmt::format("this site does not serve: {}", lineage_guard_.describe_old_disk()));
+    }
+    lineage_guard_.update_acceptance(status, environment_.get_time());
+    if (!lineage_guard_.has_current_disk() || state_.get_standby().is_streaming()) {
+      raft_log_->set_position_recorded(false);
+    } else if (state_.get_cluster_version() >= ClusterVersion::v6) {
+      raft_log_->set_position_recorded(true);
+    }
+  }
+
   void send_to_leader(proto::GatewayRequest request) {
     if (leader_) return receive_request_as_leader(std::move(request));
+    if (is_blocked_by_old_disk_ && starts_data_access(request)) {
+      return refuse_request(
+          request, Error(error_code::serialization_failure, lineage_guard_.describe_old_disk()));
+    }
     if (leader_node_ == 0 || leader_node_ == options_.address.node) return;
     const StreamKind stream_kind = choose_stream_kind(
         request.has_snapshot() ? request.ByteSizeLong() : txn::estimate_size(request.round()));
@@ -459,7 +483,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                             !leader_->has_region_lease();
     if (!is_refused || !starts_data_access(request))
       return leader_->receive_gateway_request(std::move(request));
-    const proto::Error error = kv::encode_error(
+    refuse_request(
+        request,
         is_inactive ? Error(error_code::serialization_failure,
                             fmt::format("site {} is {}, and starts no transaction",
                                         options_.address.site, kv::get_state_name(site_state)))
@@ -467,7 +492,10 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
             ? Error(error_code::serialization_failure, lineage_guard_.describe_refusal())
         : is_fenced ? txn::make_recovering_site_error(options_.address.site, get_recovery_status())
                     : txn::make_site_error(options_.address.site, kv::no_witness_condition));
-    for (proto::GatewayReply& reply : make_refusals(request, error))
+  }
+
+  void refuse_request(const proto::GatewayRequest& request, const Error& error) {
+    for (proto::GatewayReply& reply : make_refusals(request, kv::encode_error(error)))
       send_to_gateway(request.gateway(), std::move(reply));
   }
 
@@ -735,6 +763,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
            },
        .log_event = std::bind_front(&ReplicaEnvironment::log_event, &environment_)}};
   bool is_protected_ = false;
+  bool is_blocked_by_old_disk_ = false;
   bool has_clients_ = true;
   std::unique_ptr<Leader> leader_;
   NodeId leader_node_ = 0;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -58,12 +59,16 @@ struct ReplicaOptions {
   std::size_t retained_decision_count = 1024;
   // The simulation lowers it to model the nodes of an earlier release.
   ClusterVersion supported_version = latest_cluster_version;
-  // A site that has started does not serve until another site has accepted its data.
-  bool requires_acceptance = false;
+  // A site that has started does not serve until another site has accepted its data. If unset, that
+  // holds unless the position records show that its disks are current.
+  std::optional<bool> requires_acceptance;
   std::uint64_t seed = 0;  // Must differ after every restart.
   CopyState copy_state;
   // Must make the new value durable.
   std::function<void(CopyState)> on_copy_state_changed = [](CopyState) {};
+  // As in raft::Callbacks.
+  decltype(raft::Callbacks::load_position) load_position = raft::Callbacks().load_position;
+  decltype(raft::Callbacks::save_position) save_position = raft::Callbacks().save_position;
 };
 
 // What a replica needs from its process. No method calls back into the replica before returning.

@@ -16,6 +16,8 @@ endforeach()
 
 add_test(NAME model_restart_twice
          COMMAND ${check_model} ${CMAKE_CURRENT_SOURCE_DIR}/restart.pml 0 -DTWO_RESTARTS)
+add_test(NAME model_restart_position_records
+         COMMAND ${check_model} ${CMAKE_CURRENT_SOURCE_DIR}/restart.pml 0 -DPOSITION_RECORDS)
 foreach(variant IN ITEMS FOUR_NODES TWO_FOUNDING_VOTERS)
   string(TOLOWER ${variant} name)
   add_test(NAME model_membership_${name}

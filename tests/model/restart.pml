@@ -12,10 +12,16 @@
 #define MAX_INDEX 3
 
 /* Figure 8 needs four terms, and two empty disks need two restarts. Both at once are too slow. */
-#if defined(DEFECT_RESUMPTION_WITH_OLD_LOG) || defined(DEFECT_RESUMPTION_REPEATS)
+#if defined(DEFECT_RESUMPTION_WITH_OLD_LOG) || defined(DEFECT_RESUMPTION_REPEATS) || \
+    defined(DEFECT_WITNESS_AND_POSITION_RECORD)
 #define GRACEFUL_STOPS
 #endif
-#if defined(TWO_RESTARTS) || defined(DEFECT_EMPTY_DISKS_RECOVER) || defined(GRACEFUL_STOPS)
+#if defined(DEFECT_WITNESS_AND_POSITION_RECORD) || defined(DEFECT_LOST_POSITION_IGNORED) || \
+    defined(DEFECT_RECORDED_TERM_IGNORED)
+#define POSITION_RECORDS
+#endif
+#if defined(TWO_RESTARTS) || defined(DEFECT_EMPTY_DISKS_RECOVER) || defined(GRACEFUL_STOPS) || \
+    defined(POSITION_RECORDS)
 #define MAX_TERM 3
 #define MAX_RESTART_COUNT 2
 #else
@@ -53,6 +59,10 @@ typedef Node {
   byte stop_term;
   byte stop_index;
   byte stop_entry_term;
+
+  /* The entry that its position record names and its disk lacks. The index is 0 if there is none. */
+  byte lost_index;
+  byte lost_entry_term;
 }
 
 Node nodes[NODE_COUNT];
@@ -60,7 +70,7 @@ byte committed_terms[MAX_INDEX + 1];
 byte commit_terms[MAX_INDEX + 1];   /* The term in which each entry was first committed. */
 bool has_leader[MAX_TERM + 1];
 byte restart_count;
-hidden byte i, j;
+hidden byte i, j, recorded_term;
 
 #define LAST_TERM(n) nodes[n].entry_terms[nodes[n].last_index]
 #define IS_UP_TO_DATE(a, b) (LAST_TERM(a) > LAST_TERM(b) || \
@@ -150,15 +160,26 @@ inline forget_stop(n) {
 /* Any other end of a recovery names a new incarnation, which fences the stopped one. */
 inline finish_recovery(n) {
   forget_stop(n);
+  nodes[n].lost_index = 0;
+  nodes[n].lost_entry_term = 0;
   nodes[n].is_recovering = false;
   nodes[n].is_initialized = true;
   nodes[n].has_lost_data = false
 }
 
+#ifdef DEFECT_LOST_POSITION_IGNORED
+#define HAS_DATA_FOR(voter, candidate) nodes[voter].is_initialized
+#else
+#define HAS_DATA_FOR(voter, candidate) (nodes[voter].is_initialized && \
+    (LAST_TERM(candidate) > nodes[voter].lost_entry_term || \
+     (LAST_TERM(candidate) == nodes[voter].lost_entry_term && \
+      nodes[candidate].last_index >= nodes[voter].lost_index)))
+#endif
+
 inline cast_vote(voter, candidate) {
   nodes[candidate].votes[voter] = VOTE_OF(voter);
   nodes[candidate].initialized_vote_count =
-      nodes[candidate].initialized_vote_count + nodes[voter].is_initialized;
+      nodes[candidate].initialized_vote_count + HAS_DATA_FOR(voter, candidate);
   /* Marks the voter's incarnation as known, until it restarts. */
   nodes[candidate].admission_indexes[voter] = nodes[candidate].last_index + 1
 }
@@ -270,7 +291,35 @@ inline resume_incarnation(n) {
 #endif
 }
 
-#define HAS_OLD_DISK(n) (nodes[n].has_lost_data && nodes[n].is_initialized)
+#ifdef POSITION_RECORDS
+#define HAS_POSITION_RECORD(n) (restart_count < MAX_RESTART_COUNT && !nodes[n].is_recovering)
+#else
+#define HAS_POSITION_RECORD(n) false
+#endif
+
+/* The disk meets the position record, so the node only loses its memory. */
+inline continue_incarnation(n) {
+  restart_count++;
+#ifdef DEFECT_WITNESS_AND_POSITION_RECORD
+  record_stop(n);
+#endif
+  become_follower(n, nodes[n].term)
+}
+
+inline roll_back_without_reboot(n) {
+  nodes[n].lost_index = nodes[n].last_index;
+  nodes[n].lost_entry_term = LAST_TERM(n);
+  recorded_term = nodes[n].term;
+  replace_disk(n, true);
+#ifndef DEFECT_RECORDED_TERM_IGNORED
+  nodes[n].term = recorded_term;
+#endif
+  skip
+}
+
+/* One that its node cannot notice. */
+#define HAS_OLD_DISK(n) \
+    (nodes[n].has_lost_data && nodes[n].is_initialized && nodes[n].lost_index == 0)
 
 #define PEER_STEPS(a, b) \
   :: d_step { nodes[a].role == CANDIDATE && nodes[a].term > nodes[b].term && IS_UP_TO_DATE(a, b) && \
@@ -288,7 +337,8 @@ inline resume_incarnation(n) {
               nodes[a].match_indexes[b] = 0; \
               nodes[a].is_unanimous = false }
 
-/* Only one node at a time may have an old disk; any number may have empty ones. */
+/* Only one node at a time may have an old disk; any number may have empty ones, or old ones
+ * that a position record reveals. */
 #define NODE_STEPS(n, b, c) \
   :: d_step { nodes[n].term < MAX_TERM && nodes[n].last_index < MAX_INDEX -> \
               become_follower(n, nodes[n].term + 1); nodes[n].role = CANDIDATE; cast_vote(n, n) } \
@@ -305,6 +355,9 @@ inline resume_incarnation(n) {
               record_stop(n); replace_disk(n, true) } \
   :: d_step { nodes[n].is_recovering && nodes[n].is_initialized && nodes[n].stop_term != 0 && \
               HAS_STOPPED_LOG(n) -> resume_incarnation(n) } \
+  :: d_step { HAS_POSITION_RECORD(n) -> continue_incarnation(n) } \
+  :: d_step { HAS_POSITION_RECORD(n) && nodes[n].last_index > 0 && !HAS_OLD_DISK(b) && \
+              !HAS_OLD_DISK(c) -> roll_back_without_reboot(n) } \
   PEER_STEPS(n, b) \
   PEER_STEPS(n, c)
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "kv/survival.h"
+
 namespace interlock::simulation {
 namespace {
 
@@ -23,6 +25,9 @@ Task<> probe_availability(Context& context, const Scenario& scenario, Cluster& c
                                            std::to_string(other_site), std::to_string(id + 1)}}};
     const Response response = co_await client.execute_batch(std::move(statements));
     if (!cluster.is_undisturbed_since(site, other_site, start_time)) continue;
+    if (response.error_message.starts_with(kv::no_acceptance_condition) &&
+        cluster.may_await_acceptance(site, start_time))
+      continue;
     // A leaving node closes its connections.
     if (cluster.has_been_leaving(client.get_node()->machine.address)) continue;
     ++context.statistics["availability probes"];

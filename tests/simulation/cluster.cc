@@ -191,6 +191,18 @@ void Cluster::check_cluster_version(const Node& node) const {
   }
 }
 
+bool Cluster::may_await_acceptance(SiteId site, TimePoint time) {
+  const std::vector<Node*> nodes = get_site_nodes(site);
+  const auto proven_count = std::ranges::count_if(nodes, [](Node* node) {
+    const auto record = node->machine.position_records.find(node->machine.disk.position_id);
+    return record != node->machine.position_records.end() && record->second;
+  });
+  return 2 * proven_count < std::ssize(nodes) &&
+         std::ranges::none_of(
+             get_topology().get_data_sites() - SiteSet{site},
+             [&](SiteId other) { return is_undisturbed_since(site, other, time); });
+}
+
 bool Cluster::is_undisturbed_since(SiteId site, SiteId other_site, TimePoint time) const {
   const auto is_undisturbed = [&](SiteId first, SiteId second) {
     const auto entry = fault_end_times_.find(std::minmax(first, second));

@@ -280,6 +280,7 @@ void FaultInjector::crash_node(Node& node, Duration duration) {
   if (!node.process) return;
   record_node_fault("crash", node, duration);
   node.process.reset();
+  if (context_.random.draw_chance(0.5)) node.machine.reboot();
   context_.loop.schedule_task(duration, [this, &node] { cluster_.start_node(node); });
 }
 

@@ -2,9 +2,11 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "base/cluster_version.h"
 #include "kv/topology.h"
+#include "proto/raft.pb.h"
 #include "simulation/context.h"
 #include "support/memory_log_store.h"
 #include "support/memory_row_store.h"
@@ -53,6 +55,7 @@ struct Disk {
   support::LogContents log;
   support::RowContents rows;
   std::map<SiteId, support::RowContents> mirrors;
+  std::uint64_t position_id = 0;    // As in storage::PositionFile.
   bool has_removal_marker = false;  // Its node has learned of its removal, and never starts again.
 };
 
@@ -63,7 +66,10 @@ struct Machine {
   ClusterVersion supported_version = latest_cluster_version;  // Of the installed release.
   kv::Topology cluster_file;                                  // It may be outdated.
   Disk disk;
-  bool is_recovery_forced = false;  // For the next start.
+  // By Disk::position_id.
+  std::map<std::uint64_t, std::optional<proto::RaftPositionRecord>> position_records;
+  bool is_recovery_forced = false;          // For the next start.
+  std::optional<bool> requires_acceptance;  // Likewise.
   // If any is not 0, the node has one processor, on which each received byte, each round of its
   // gateway and each lock that such a round declares take this long.
   std::chrono::nanoseconds time_per_byte{};
@@ -73,6 +79,7 @@ struct Machine {
   Duration min_slow_disk_latency{};
   Duration max_slow_disk_latency{};
 
+  void reboot() { position_records.clear(); }
   void slow_down_disk(Duration min_latency, Duration max_latency, TimePoint end_time) {
     min_slow_disk_latency = min_latency;
     max_slow_disk_latency = max_latency;

@@ -270,7 +270,10 @@ Task<> NodeOperator::check_removed_nodes() {
   }
   for (Node* node : nodes) {
     cluster_.stop_node(*node);
-    if (uses_old_disks) node->machine.disk = old_disks_[node->machine.address];
+    if (uses_old_disks) {
+      node->machine.disk = old_disks_[node->machine.address];
+      node->machine.reboot();
+    }
     cluster_.start_node(*node);
     if (node->process) ++context_.statistics["removed nodes restarted"];
   }

@@ -78,6 +78,7 @@ class NodeRace {
     run_for(script_.get_context().draw_duration(1ms, 3s));
     for (std::size_t index = 0; Node * node : founders) {
       node->machine.disk = old_disks[index++];
+      node->machine.reboot();
       if (has_current_file) node->machine.cluster_file = cluster_.get_topology();
       cluster_.start_node(*node);
     }
@@ -109,6 +110,7 @@ class NodeRace {
       cluster_.ignore_raft_state(node->machine.address);
       cluster_.stop_node(*node);
       node->machine.disk = old_disks.at(index++);
+      node->machine.reboot();
       cluster_.start_node(*node);
     }
     for (int count = 0; count < 40 && founders.front()->process; ++count) {

@@ -75,6 +75,11 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
   const tuner::TunerOptions& tuner_options = scenario.get_tuner_options(machine.address.site);
   raft::Options raft_options = scenario.raft;
   raft_options.force_recovery = std::exchange(machine.is_recovery_forced, false);
+  if (!machine.position_records.contains(machine.disk.position_id))
+    machine.disk.position_id =
+        static_cast<std::uint64_t>(context.get_time().time_since_epoch() / 1us) + 1;
+  std::optional<proto::RaftPositionRecord>& position =
+      machine.position_records[machine.disk.position_id];
   replica_ = site::create_replica(
       {.address = machine.address,
        .topology = machine.cluster_file,
@@ -88,7 +93,13 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
        .min_unversioned_bytes_per_second = scenario.min_unversioned_bytes_per_second,
        .retained_decision_count = scenario.retained_decision_count,
        .supported_version = machine.supported_version,
-       .seed = context.random.draw_bits()},
+       .requires_acceptance = std::exchange(machine.requires_acceptance, std::nullopt),
+       .seed = context.random.draw_bits(),
+       .load_position = [&position] { return position; },
+       .save_position =
+           [&position](const proto::RaftPositionRecord* record) {
+             position = record == nullptr ? std::nullopt : std::optional(*record);
+           }},
       log_store_, row_store_, *executor_, *this);
   gateway_ = txn::create_gateway({.address = machine.address,
                                   .founding_site_count = scenario.get_site_count(),

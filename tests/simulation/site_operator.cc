@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error_codes.h"
+#include "kv/survival.h"
 #include "simulation/node_operator.h"
 #include "simulation/transaction_client.h"
 
@@ -66,7 +67,9 @@ Task<> SiteOperator::change_sites(TimePoint end_time) {
     co_await connect_client(client_, SiteSet::from_count(max_site_count) - expendable_sites_);
     const Response response =
         co_await client_.execute_query("SELECT interlock_cancel_topology_change(-1)");
+    // A clock that jumps ends the wait for a destroyed site's silence early.
     if (response.error_code == error_code::object_not_in_prerequisite_state ||
+        response.error_message.ends_with("is running, so it is not removed by force") ||
         response.error_code == error_code::feature_not_supported) {
       break;
     }
@@ -137,8 +140,22 @@ Task<> SiteOperator::destroy_site(SiteId site) {
     std::string arguments = fmt::format(", {}", site);
     const bool is_started = co_await call_function("interlock_abandon_site", std::move(arguments));
     if (!is_started) co_await context_.sleep_for(200ms);
+    const SiteSet survivors = cluster_.get_topology().get_data_sites() - SiteSet{site};
+    if (survivors.size() == 1) accept_rebooted_site(survivors.get_min());
   }
   ++context_.statistics["sites removed by force"];
+}
+
+void SiteOperator::accept_rebooted_site(SiteId site) {
+  for (Node* node : cluster_.get_site_nodes(site)) {
+    if (!node->process ||
+        !node->process->get_status().problem.starts_with(kv::no_acceptance_condition))
+      continue;
+    cluster_.record_fault(site, site, context_.get_time());
+    cluster_.stop_node(*node);
+    node->machine.requires_acceptance = false;
+    cluster_.start_node(*node);
+  }
 }
 
 Task<> SiteOperator::supervise_change(TimePoint end_time) {
@@ -161,7 +178,9 @@ Task<bool> SiteOperator::call_function(std::string_view function, std::string ar
   const std::string query = fmt::format("SELECT {}({}{})", function, epoch, arguments);
   co_await connect_client(client_, SiteSet::from_count(max_site_count) - expendable_sites_);
   const Response response = co_await client_.execute_query(query);
+  // A clock that jumps ends the wait for a destroyed site's silence early.
   if (response.error_code == error_code::object_not_in_prerequisite_state ||
+      response.error_message.ends_with("is running, so it is not removed by force") ||
       (scenario_.has_upgrade && response.error_code == error_code::feature_not_supported) ||
       is_retryable_abort(response) || is_unknown_outcome(response)) {
     co_return false;

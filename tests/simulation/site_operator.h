@@ -32,6 +32,8 @@ class SiteOperator {
   Task<> change_sites(TimePoint end_time);
   Task<> start_change();
   Task<> destroy_site(SiteId site);
+  // Restarts the nodes of `site` that wait for acceptance, which no other site is left to give.
+  void accept_rebooted_site(SiteId site);
   // Commits a transaction at `site`, whose decision reaches only some of the other sites.
   Task<> lose_last_decision(SiteId site);
   Task<> supervise_change(TimePoint end_time);

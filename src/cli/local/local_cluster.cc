@@ -433,8 +433,9 @@ void LocalCluster::wait_for_nodes(const std::vector<NodeAddress>& addresses,
       are_all_ready = false;
       const Daemon daemon = get_node_daemon(health.address);
       const bool is_running = daemon.find_pid().has_value();
-      // It is the only problem that ends without an operator.
-      if (!health.problem.empty() && !health.problem.ends_with(kv::no_witness_condition))
+      // Only these problems end without an operator.
+      if (!health.problem.empty() && !health.problem.ends_with(kv::no_witness_condition) &&
+          !health.problem.starts_with(kv::no_acceptance_condition))
         throw std::runtime_error(health.problem);
       if (is_running && std::chrono::steady_clock::now() < deadline) continue;
       throw std::runtime_error(fmt::format(

@@ -633,7 +633,9 @@ void Database::write_runs(const RunList& runs, bool is_bulk) {
   for (const auto& run : runs) {
     for (const kv::KeyRange& range : run->erased_ranges) erase_range(range);
   }
-  Ingestion ingestion(*rocksdb_, path_, is_bulk ? list_large_key_spaces(runs) : absl::flat_hash_set<std::string_view>());
+  Ingestion ingestion(
+      *rocksdb_, path_,
+      is_bulk ? list_large_key_spaces(runs) : absl::flat_hash_set<std::string_view>());
   RunMerger merger(runs);
   while (const kv::Write* write = merger.take_write()) ingestion.add_write(*write);
   const std::uint64_t sequence_number = get_sequence_number();

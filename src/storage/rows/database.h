@@ -105,8 +105,8 @@ class Database {
   // flushed bytes.
   std::vector<kv::KeyRange> split_range(const kv::KeyRange& range, std::size_t part_count) const;
 
-  // Applies `runs` durably. With `is_bulk`, each key space with many writes gets its own files, which can then enter
-  // the last level without a compaction.
+  // Applies `runs` durably. With `is_bulk`, each key space with many writes gets its own files,
+  // which can then enter the last level without a compaction.
   void write_runs(const RunList& runs, bool is_bulk);
 
   // Compacts the range with the most tombstones for its rows, if that is worth it, and returns

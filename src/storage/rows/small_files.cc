@@ -26,8 +26,8 @@ absl::flat_hash_set<std::string_view> list_large_key_spaces(const RunList& runs)
   for (const auto& run : runs) {
     for (auto write = run->writes.begin(); write != run->writes.end();) {
       const std::string_view key_space = get_key_space(*write);
-      const auto end = std::ranges::upper_bound(write, run->writes.end(), key_space, std::less(),
-                                                get_key_space);
+      const auto end =
+          std::ranges::upper_bound(write, run->writes.end(), key_space, std::less(), get_key_space);
       std::size_t& byte_count = byte_counts[key_space];
       for (; write != end && byte_count < min_key_space_file_bytes; ++write)
         byte_count += write->key.size() + write->value.size();

@@ -43,8 +43,8 @@ std::size_t count_due_runs(const Partition& partition, KeyBounds bounds,
   return partition.runs.size() > limits.max_run_count ? run_count : 0;
 }
 
-// Returns one large file that is mostly unused, or else all that hold little data, if they are many.
-// Each file stays open while a run uses it.
+// Returns one large file that is mostly unused, or else all that hold little data, if they are
+// many. Each file stays open while a run uses it.
 FileSet select_wasteful_files(const PartitionTable& table, const MergeLimits& limits) {
   struct Usage {
     double stored_bytes = 0;
@@ -102,7 +102,8 @@ std::vector<Merge> select_merges(const PartitionTable& table, const MergeLimits&
   if (files.empty()) return merges;
   return collect_merges(table, limits, [&files](const Partition& partition, KeyBounds) {
     std::size_t run_count = partition.runs.size();
-    while (run_count > 0 && !files.contains(&partition.runs[run_count - 1]->get_file())) --run_count;
+    while (run_count > 0 && !files.contains(&partition.runs[run_count - 1]->get_file()))
+      --run_count;
     return run_count;
   });
 }

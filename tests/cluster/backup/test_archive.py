@@ -9,6 +9,7 @@ from fault_support import execute_with_retries
 from local_cluster import wait_until
 from log_readers import (create_backup, follow_changes, read_clock, restore_cluster, run_archive,
                          run_until_exit, wait_for_archive)
+from servers import erase_position_record
 from support import BY_SITE
 
 # The log is truncated as soon as nothing needs it.
@@ -85,6 +86,7 @@ def test_cluster_on_old_disks_refuses_the_readers(start_cluster, tmp_path):
         wait_for_archive(cluster)
     cluster.stop()
     for directory in data_directories:
+        erase_position_record(directory)
         shutil.rmtree(directory)
         shutil.move(tmp_path / directory.name, directory)
     cluster.start()

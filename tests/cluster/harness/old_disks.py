@@ -7,6 +7,7 @@ import subprocess
 import psycopg
 
 from local_cluster import EXECUTABLE, poll_until
+from servers import erase_position_record
 from support import BY_SITE
 
 REFUSAL = "this site does not serve: site 2 runs on old disks"
@@ -25,6 +26,13 @@ def kill_site(cluster, site):
         cluster.stop_node(site, node, signal.SIGKILL)
 
 
+def reboot_site(cluster, site):
+    """Leaves it stopped."""
+    kill_site(cluster, site)
+    for node in range(1, cluster.nodes_per_site + 1):
+        erase_position_record(cluster.get_data_directory(site, node))
+
+
 def start_site(cluster, site):
     for node in range(1, cluster.nodes_per_site + 1):
         cluster.start_node(site, node)
@@ -37,31 +45,32 @@ def list_disks(cluster):
 
 
 def copy_disks(cluster):
-    for process in cluster.processes.values():
+    processes = [process for process in cluster.processes.values() if process.poll() is None]
+    for process in processes:
         process.send_signal(signal.SIGSTOP)
         os.waitpid(process.pid, os.WUNTRACED)
     for directory, old_directory in list_disks(cluster):
         shutil.copytree(directory, old_directory)
-    for process in cluster.processes.values():
+    for process in processes:
         process.send_signal(signal.SIGCONT)
 
 
 def roll_back_disks(cluster):
-    """Leaves both sites stopped."""
-    for site in (1, 2):
-        kill_site(cluster, site)
+    """Leaves both sites stopped, and site 2 rebooted."""
+    kill_site(cluster, 1)
+    reboot_site(cluster, 2)
     for directory, old_directory in list_disks(cluster):
         shutil.rmtree(directory)
         old_directory.rename(directory)
 
 
-def count_rows_without_site_1(cluster):
-    """Returns the count of site 2's rows, or None once it says that its files may be old."""
+def count_rows_without_site_1(cluster, refusal="are copies"):
+    """Returns the count of site 2's rows, or None once its error has the text `refusal`."""
     def try_count():
         try:
             return cluster.connect(2).execute("SELECT count(*) FROM legs WHERE site = 2").fetchone()
         except psycopg.Error as error:
-            return "are copies" in str(error) and (None,)
+            return refusal in str(error) and (None,)
 
     start_site(cluster, 2)
     return poll_until(try_count, 60)[0]
@@ -76,7 +85,7 @@ def commit_after_copy(cluster):
 
 
 def start_on_old_disks(cluster):
-    kill_site(cluster, 2)
+    reboot_site(cluster, 2)
     for directory, old_directory in list_disks(cluster):
         directory.rename(directory.with_suffix(".current"))
         old_directory.rename(directory)

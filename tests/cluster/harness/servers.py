@@ -31,6 +31,13 @@ def run_interlock(*arguments, check=True):
     return result
 
 
+def erase_position_record(data_directory):
+    """Leaves a stopped node as a reboot of its machine would."""
+    with contextlib.suppress(FileNotFoundError):
+        position_id = (Path(data_directory) / "position_id").read_text().strip()
+        Path(f"/dev/shm/interlock-{position_id}").unlink()
+
+
 class Server:
     """Subclasses define get_connection_parameters(site, node)."""
 
@@ -156,6 +163,8 @@ class Cluster(Server):
         for pid in self.pids.values():
             self.kill_process(pid)
         self.finish_processes()
+        for path in self.directory.glob("*/position_id"):
+            erase_position_record(path.parent)
         for connection in self.connections:
             with connection.lock:  # A statement may still be running on another thread.
                 connection.close()

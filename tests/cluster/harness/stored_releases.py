@@ -18,9 +18,9 @@ def read_cluster_id(data_directory):
     return (data_directory / "identity").read_text().split("cluster_id=")[1].split()[0]
 
 
-def install_data_directories(start_cluster, fixture, site_count=2):
+def install_data_directories(start_cluster, fixture, site_count=2, settings=()):
     """The fixture has no private keys, so it joins a new cluster under that cluster's id."""
-    cluster = start_cluster(site_count, rtt_ms="4:8", uses_driver_defaults=True)
+    cluster = start_cluster(site_count, rtt_ms="4:8", uses_driver_defaults=True, settings=settings)
     cluster.stop()
     data_directories = [cluster.directory / f"site{site}-node1" for site in cluster.sites]
     cluster_id = read_cluster_id(data_directories[0])

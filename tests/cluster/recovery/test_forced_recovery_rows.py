@@ -300,7 +300,8 @@ def test_rows_survive_the_loss_of_a_rewrite_by_an_earlier_release(start_cluster)
 def test_site_with_an_earlier_forced_recovery_serves_after_upgrade(start_cluster, is_alone):
     """`tools/write_release_fixture --force-site 2 forced_recovery/0.3.0` wrote the fixture."""
     cluster = install_data_directories(
-        start_cluster, REPOSITORY / "tests" / "fixtures" / "forced_recovery" / "0.3.0")
+        start_cluster, REPOSITORY / "tests" / "fixtures" / "forced_recovery" / "0.3.0",
+        settings=["node.require_acceptance=false"] if is_alone else [])
     if is_alone:
         cluster.run_command("restart", site=2)
     else:

@@ -9,7 +9,7 @@ import pytest
 
 from local_cluster import EXECUTABLE, poll_until, wait_until
 from old_disks import (REFUSAL, copy_disks, count_rows_without_site_1, create_legs, kill_site,
-                       list_disks, roll_back_disks, start_site)
+                       list_disks, reboot_site, roll_back_disks, start_site)
 from support import fetch_value
 
 
@@ -122,7 +122,7 @@ def test_old_disks_are_refused_after_many_leaders(start_cluster):
 
 
 @pytest.mark.parametrize("is_copy_from_0_3_0", [False, True])
-def test_unnoticed_rollback_is_refused_once_another_site_answers(start_cluster, is_copy_from_0_3_0):
+def test_unnoticed_rollback_never_serves(start_cluster, is_copy_from_0_3_0):
     """A snapshot of a volume keeps the inode of `identity`. Release 0.3.0 did not record it."""
     cluster = start_cluster(2, is_manual=True)
     create_legs(cluster)
@@ -134,11 +134,11 @@ def test_unnoticed_rollback_is_refused_once_another_site_answers(start_cluster, 
         roll_back_disks(cluster)
     else:
         for site in (1, 2):
-            kill_site(cluster, site)
+            reboot_site(cluster, site)
         for name in ("log", "rows"):
             shutil.rmtree(directory / name)
             (old_directory / name).rename(directory / name)
-    assert count_rows_without_site_1(cluster) == 0
+    assert count_rows_without_site_1(cluster, "no other site has accepted") is None
     start_site(cluster, 1)
     wait_until(lambda: REFUSAL in cluster.read_log(2), 60)
     with pytest.raises(psycopg.Error, match="site 2 runs on old disks"):
@@ -155,6 +155,7 @@ def test_restarted_site_waits_for_a_required_acceptance(start_cluster, is_rolled
     for site in (1, 2):
         kill_site(cluster, site)
     if is_rolled_back:
+        reboot_site(cluster, 2)
         for name in ("log", "rows"):
             shutil.rmtree(directory / name)
             (old_directory / name).rename(directory / name)
@@ -190,7 +191,7 @@ def test_rebuilt_node_does_not_verify_old_copies(start_cluster):
     start_site(cluster, 2)
     assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", timeout_s=60)
     for site in (1, 2):
-        kill_site(cluster, site)
+        reboot_site(cluster, site)
     for node in (1, 2, 3):
         shutil.rmtree(cluster.get_data_directory(2, node))
     for node in (1, 2):
@@ -203,8 +204,8 @@ def test_rebuilt_node_does_not_verify_old_copies(start_cluster):
     assert cluster.poll_query(sql, site=2, timeout_s=12) is None
 
 
-def test_current_copies_serve_alone_without_their_inode_files(start_cluster):
-    cluster = start_cluster(2, is_manual=True)
+def test_operator_accepts_copies_without_their_inode_files(start_cluster):
+    cluster = start_cluster(2, is_manual=True, settings=["node.require_acceptance=false"])
     create_legs(cluster)
     assert cluster.poll_query("INSERT INTO legs VALUES (2, 1)", site=2, timeout_s=60)
     kill_site(cluster, 2)
@@ -220,7 +221,7 @@ def test_copy_over_the_original_files_is_noticed(start_cluster):
     copy_disks(cluster)
     assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", timeout_s=60)
     for site in (1, 2):
-        kill_site(cluster, site)
+        reboot_site(cluster, site)
     (directory, old_directory), = list_disks(cluster)
     for name in ("log", "rows"):
         shutil.rmtree(directory / name)

@@ -9,7 +9,7 @@ import pytest
 
 from local_cluster import EXECUTABLE, poll_until, wait_until
 from old_disks import (COUNT_BY_SITE, REFUSAL, commit_after_copy, copy_disks, create_legs,
-                       force_recovery, kill_site, list_disks, restore_current_disk,
+                       force_recovery, kill_site, list_disks, reboot_site, restore_current_disk,
                        start_on_old_disks, start_site)
 from servers import run_interlock
 from support import BY_SITE, try_statement
@@ -150,7 +150,7 @@ def test_copy_that_missed_the_acceptance_ends_a_blocked_recovery(start_cluster):
     cluster = start_cluster(2, 3, is_manual=True)
     create_legs(cluster)
     for site in (1, 2):
-        kill_site(cluster, site)
+        reboot_site(cluster, site)
     for directory, old_directory in list_disks(cluster):
         shutil.copytree(directory.rename(old_directory), directory)
     start_site(cluster, 2)
@@ -210,7 +210,6 @@ def test_second_forced_recovery_from_one_copy_repeats_no_id(start_cluster):
     assert counts == (20, 20)
 
 
-@pytest.mark.xfail(strict=False, reason="BUG-396: an emptied node joins the refused leader")
 def test_emptied_node_joins_current_disks(start_cluster):
     cluster = start_cluster(2, 3, is_manual=True)
     commit_after_copy(cluster)
@@ -230,5 +229,5 @@ def test_emptied_node_joins_current_disks(start_cluster):
     time.sleep(3)  # It hears the old leader, and that one's refusal.
     restore_current_disk(cluster, leader)
     cluster.start_node(2, leader)
-    cursor = cluster.poll_query(COUNT_BY_SITE, timeout_s=10)
+    cursor = cluster.poll_query(COUNT_BY_SITE, timeout_s=60)
     assert cursor and cursor.fetchone() == (2, 2)

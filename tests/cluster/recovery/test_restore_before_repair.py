@@ -118,7 +118,8 @@ def test_copies_are_equal_after_a_restore_of_forced_sites(start_cluster, tmp_pat
 def test_site_restored_from_an_earlier_release_repairs_before_it_serves(start_cluster):
     """`tools/write_release_fixture --old-site 2 lost_truncation/0.3.0` wrote the fixture."""
     fixture = REPOSITORY / "tests" / "fixtures" / "lost_truncation" / "0.3.0"
-    cluster = start_cluster(2, rtt_ms="4:8", uses_driver_defaults=True)
+    cluster = start_cluster(2, rtt_ms="4:8", uses_driver_defaults=True,
+                            settings=["node.require_acceptance=false"])
     cluster.stop()
     for site in cluster.sites:
         data_directory = cluster.directory / f"site{site}-node1"

@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from local_cluster import wait_until
-from servers import run_interlock
+from servers import erase_position_record, run_interlock
 from support import BY_SITE
 
 READ_OWN_SITE = "SELECT count(*) FROM slots WHERE site = 1"
@@ -53,6 +53,7 @@ def test_status_names_the_cause_of_a_refused_copy(start_cluster, overwrites_file
     else:
         directory.rename(directory.with_suffix(".original"))
         copy.rename(directory)
+    erase_position_record(directory)  # It would prove that the copy is current.
     cluster.start_node(1)
 
     def read_status():

@@ -10,7 +10,7 @@ import pytest
 
 from fault_injection import inject_fault
 from local_cluster import EXECUTABLE, wait_until
-from servers import run_interlock
+from servers import erase_position_record, run_interlock
 from support import SUCCESS, try_statement
 
 ROW_COUNT = 600
@@ -59,6 +59,7 @@ def test_any_lost_file_is_harmless_or_can_be_put_back(start_cluster, stop_signal
     cluster = create_bookings(start_cluster)
     cluster.stop_node(1, signal_number=stop_signal)
     directory = cluster.get_data_directory(1, 1)
+    erase_position_record(directory)  # Each start below rolls the directory back.
     intact_directory = directory.rename(directory.with_name("intact"))
     for intact_path in sorted(intact_directory.rglob("*")):
         shutil.copytree(intact_directory, directory)
@@ -73,6 +74,7 @@ def test_any_lost_file_is_harmless_or_can_be_put_back(start_cluster, stop_signal
             assert not is_start_refused(cluster)
         assert count_bookings(cluster) == ROW_COUNT
         cluster.stop_node(1, signal_number=signal.SIGKILL)
+        erase_position_record(directory)
         shutil.rmtree(directory)
 
 

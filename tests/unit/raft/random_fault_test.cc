@@ -18,6 +18,7 @@ struct FaultKinds {
   bool has_graceful_stops = false;
   bool has_membership_changes = false;
   bool has_log_reader = false;
+  bool has_position_records = false;
 };
 
 // Runs a workload under random faults. TestProcess checks safety throughout.
@@ -29,6 +30,7 @@ class FaultRun {
         founding_count_(std::vector<NodeId>{3, 5, 3, 5, 3, 4, 3, 2, 3, 1}[seed % 10]),
         node_count_(kinds.has_membership_changes ? NodeId{7} : founding_count_),
         site_(founding_count_, create_small_options(), seed) {
+    site_.has_position_records = kinds.has_position_records;
     site_.loss_probability = random_.draw_chance(0.5) ? random_.draw_uniform(0, 0.15) : 0;
     site_.duplicate_probability = random_.draw_uniform(0, 0.1);
     site_.delay_probability = random_.draw_chance(0.5) ? random_.draw_uniform(0, 0.2) : 0;
@@ -82,16 +84,21 @@ class FaultRun {
     }
   }
 
+  void start_node(NodeId node) {
+    if (kinds_.has_position_records && random_.draw_chance(0.3)) site_.reboot_machine(node);
+    site_.start_node(node);
+  }
+
   void damage_disk(NodeId node, const DiskImage& image) {
     if (!damage_.try_damage_disk(node, image)) return;
     site_.get_image(node) = image;
-    site_.start_node(node);
+    start_node(node);
   }
 
   void repair_faults() {
     cut_links_.clear();
     for (NodeId node = 1; node <= node_count_; ++node) {
-      if (!site_.is_running(node)) site_.start_node(node);
+      if (!site_.is_running(node)) start_node(node);
       TestProcess& process = site_.get_process(node);
       process.is_paused = process.is_log_stalled = process.are_rows_stalled = false;
     }
@@ -127,7 +134,7 @@ class FaultRun {
   void inject_fault() {
     const NodeId leader = site_.find_leader();
     const NodeId node = leader != 0 && random_.draw_chance(0.3) ? leader : draw_node();
-    if (!site_.is_running(node)) return site_.start_node(node);
+    if (!site_.is_running(node)) return start_node(node);
     TestProcess& process = site_.get_process(node);
     if (kinds_.has_membership_changes && random_.draw_chance(0.15)) change_target_voters();
     if (kinds_.has_graceful_stops && random_.draw_chance(0.3)) {
@@ -136,13 +143,13 @@ class FaultRun {
       site_.crash_node(node);
       if (random_.draw_chance(0.5)) old_images_[node - 1] = site_.get_image(node);
       if (random_.draw_chance(0.2)) return damage_disk(node, old_images_[node - 1]);
-      return site_.start_node(node);
+      return start_node(node);
     }
     switch (random_.draw_below(18)) {
       case 0:
         return site_.crash_node(node);
       case 1:
-        return site_.start_node(node);
+        return start_node(node);
       case 2:
         return damage_disk(node, {});
       case 3:
@@ -170,7 +177,7 @@ class FaultRun {
         process.log->transfer_leadership();
         return;
       case 13:
-        for (NodeId member = 1; member <= node_count_; ++member) site_.start_node(member);
+        for (NodeId member = 1; member <= node_count_; ++member) start_node(member);
         return;
       default:
         return repair_faults();
@@ -224,6 +231,17 @@ TEST(RandomFaults, SiteStaysSafeWhileLogsBackfill) {
 
 TEST(RandomFaults, SiteStaysSafeWithMembershipChangesWhileLogsBackfill) {
   check_seeds({.has_graceful_stops = true, .has_membership_changes = true, .has_log_reader = true});
+}
+
+TEST(RandomFaults, SiteStaysSafeWithPositionRecords) {
+  check_seeds({.has_graceful_stops = true, .has_position_records = true});
+}
+
+TEST(RandomFaults, SiteStaysSafeWithPositionRecordsAndMembershipChanges) {
+  check_seeds({.has_graceful_stops = true,
+               .has_membership_changes = true,
+               .has_log_reader = true,
+               .has_position_records = true});
 }
 
 }  // namespace

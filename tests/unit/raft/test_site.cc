@@ -126,12 +126,21 @@ void TestSite::start_node(NodeId node, bool force_recovery) {
   callbacks.log_event = [this, node](std::string_view message) {
     events.push_back(fmt::format("{} ms: node={} {}", (now_ - TimePoint(1h)) / 1ms, node, message));
   };
+  callbacks.load_position = [this, node] { return position_records_[node]; };
+  callbacks.save_position = [this, node](const proto::RaftPositionRecord* record) {
+    position_records_[node] = record == nullptr ? std::nullopt : std::optional(*record);
+  };
   processes_[node - 1] = std::make_unique<TestProcess>(
       node_options, Membership{node, founding_voters_}, random_.draw_bits(), get_image(node),
       history, std::move(callbacks));
   get_process(node).log->set_target(target_);
   get_process(node).log->set_known_voters(known_voters);
   started_nodes_.insert(node);
+}
+
+void TestSite::reboot_machine(NodeId node) {
+  crash_node(node);
+  position_records_.erase(node);
 }
 
 void TestSite::set_target_voters(NodeSet voters, NodeSet learners) {
@@ -185,6 +194,8 @@ void TestSite::run_process(TestProcess& process) {
   for (int call_count = 0; has_input || process.log->get_next_deadline() <= now_; ++call_count) {
     ASSERT_LT(call_count, 1000) << "get_next_deadline() stays in the past";
     process.log->process_pending_work(now_);
+    if (has_position_records && process.log->get_status().is_caught_up)
+      process.log->set_position_recorded(true);
     if (observe_status) observe_status(process.log->get_status());
     has_input = false;
   }

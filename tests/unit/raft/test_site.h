@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -89,6 +90,8 @@ class TestSite {
   void crash_node(NodeId node) { processes_[node - 1].reset(); }
   // Crashes the node first if it is running.
   void start_node(NodeId node, bool force_recovery = false);
+  // Crashes the node, and erases its position record.
+  void reboot_machine(NodeId node);
   // Exchanges the node's process and disk with a spare pair, which does not run.
   void swap_with_spare(NodeId node);
   void isolate_node(NodeId node);
@@ -112,7 +115,8 @@ class TestSite {
   // Syncs any prefix of the queued log operations at once. Without it, more writes are unsynced at
   // a crash, which exposes more defects, but the backlog has no bound.
   bool has_group_commit = false;
-  NodeSet known_voters;  // For future processes.
+  bool has_position_records = false;  // Otherwise every start follows a reboot.
+  NodeSet known_voters;               // For future processes.
   std::vector<std::string> events;
 
  private:
@@ -129,6 +133,7 @@ class TestSite {
   std::unique_ptr<DiskImage> spare_image_ = std::make_unique<DiskImage>();
   std::vector<std::unique_ptr<TestProcess>> processes_;
   std::unique_ptr<TestProcess> spare_process_;
+  std::map<NodeId, std::optional<proto::RaftPositionRecord>> position_records_;
   std::multimap<TimePoint, Envelope> network_;
   std::uint64_t payload_count_ = 0;
 };

@@ -53,6 +53,21 @@ TEST_F(LineageGuardTest, NewLeaderWaitsIfEachEarlierLeaderWasAcceptedOnlyBriefly
   EXPECT_FALSE(guard_.is_awaiting_acceptance(now_));
 }
 
+TEST_F(LineageGuardTest, OnlySiteWithoutProofWaitsForUnknownNodes) {
+  kv::Topology topology;
+  topology.sites.resize(1);
+  guard_.set_topology(topology);
+  start_leadership(2);
+  const raft::Status status{.leader = 1, .voters = {1, 2, 3}};
+  guard_.record_current_disk();
+  guard_.update_acceptance(status, now_);
+  guard_.update_acceptance(status, now_ += 2s);
+  EXPECT_TRUE(guard_.is_awaiting_acceptance(now_));
+  guard_.update_acceptance(status, now_ += 500ms);
+  EXPECT_FALSE(guard_.is_awaiting_acceptance(now_));
+  EXPECT_FALSE(guard_.is_site_refused());
+}
+
 TEST_F(LineageGuardTest, NewLeaderDoesNotWaitIfAnEarlierLeaderStayedAccepted) {
   receive_acceptance(2, 2);
   now_ += 1s;

@@ -235,8 +235,9 @@ TEST_F(RowStoreTest, DeletedRowsGiveBackTheirDiskSpace) {
 }
 
 std::size_t count_table_files(const std::filesystem::path& database_path) {
-  return std::ranges::count_if(std::filesystem::directory_iterator(database_path),
-                               [](const auto& entry) { return entry.path().extension() == ".sst"; });
+  return std::ranges::count_if(
+      std::filesystem::directory_iterator(database_path),
+      [](const auto& entry) { return entry.path().extension() == ".sst"; });
 }
 
 TEST_F(RowStoreTest, FlushOfAnErasedRangeWritesNoFileForEachKeySpace) {
