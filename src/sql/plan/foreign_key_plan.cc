@@ -258,12 +258,16 @@ void ForeignKeyPlan::verify_partial_keys(Execution& execution, KeySet& keys) con
   }
 }
 
-void ForeignKeyPlan::verify_unreferenced(Execution& execution, const KeySet& keys,
-                                         bool is_removal) const {
-  if (keys.empty()) return;
+KeySet ForeignKeyPlan::find_referenced_keys(Execution& execution, const KeySet& keys) const {
+  if (keys.empty()) return {};
   const std::vector<RequestPointer> requests = child_lookup_.submit(execution, keys);
   execution.wait_for_queue();
-  const KeySet referenced_keys = get_found_keys(requests);
+  return get_found_keys(requests);
+}
+
+void ForeignKeyPlan::verify_unreferenced(Execution& execution, const KeySet& keys,
+                                         bool is_removal) const {
+  const KeySet referenced_keys = find_referenced_keys(execution, keys);
   if (referenced_keys.empty()) return;
   const Row& key = referenced_keys.begin()->second;
   const TimeZone& time_zone = execution.get_context().environment.time_zone;

@@ -44,6 +44,8 @@ class ForeignKeyPlan {
 
   std::vector<RequestPointer> submit_parent_lookup(Execution& execution, const KeySet& keys) const;
 
+  // Returns those of `keys` that a child has, after waiting for a round.
+  KeySet find_referenced_keys(Execution& execution, const KeySet& keys) const;
   // These two wait for their rounds. The first throws if a child has one of `keys` and the parent
   // does not. `is_removal` selects the message for a change of the parent.
   void verify_keys(Execution& execution, KeySet keys, bool is_removal) const;

@@ -19,6 +19,7 @@
 #include "sql/logical/referential_action.h"
 #include "sql/operators/memory_grant.h"
 #include "sql/operators/spool.h"
+#include "sql/plan/action_preconditions.h"
 #include "sql/plan/deferred_checks.h"
 #include "sql/plan/site_read.h"
 #include "sql/plan/site_write.h"
@@ -40,6 +41,10 @@ bool keeps_columns(const ChangedRow& change, std::span<const std::uint32_t> colu
          std::ranges::all_of(columns, [&](std::uint32_t column) {
            return are_same(change.old_row[column], change.new_row[column]);
          });
+}
+
+bool has_any_action(const ForeignKey& key) {
+  return has_action(key, true) || has_action(key, false);
 }
 
 Task<> use_deferred_checks(StatementContext& context,
@@ -80,7 +85,7 @@ class CompletionRun {
   void complete_statement(bool has_routine_write) {
     may_have_changed_child_ = has_routine_write;
     is_running_actions_ = true;
-    while (!actions_.empty()) run_actions(std::exchange(actions_, {}));
+    while (!actions_.empty()) run_level();
     close_checks();
     check_keys(earlier_work_);
     for (const std::function<void()>& fire : triggers_) fire();
@@ -189,6 +194,11 @@ class CompletionRun {
       if (!keeps_columns(change, key->definition.parent_columns, are_identical))
         add_removal(plan, *key, change);
     }
+    for (const auto& [check, action] : plan.ordered_keys) {
+      if (!keeps_columns(change, check->definition.parent_columns, are_identical) &&
+          !keeps_columns(change, action->definition.parent_columns, are_identical))
+        reserve_memory(preconditions_.add_precondition(*check, *action, change));
+    }
   }
 
   void submit_moves_and_entries() {
@@ -203,6 +213,61 @@ class CompletionRun {
       entry.first->submit_changes(execution_, entry.second);
     for (const auto& [table_id, shadow] : std::exchange(shadow_changes_, {}))
       shadow.first->submit_changes(execution_, shadow.second);
+  }
+
+  // Runs the actions that the last level of writes requires. As in PostgreSQL, the keys that those
+  // writes have removed are checked before the actions of the next level.
+  void run_level() {
+    std::vector<Work> checks = take_removal_checks();
+    ActionPreconditions preconditions = std::exchange(preconditions_, {});
+    for (std::vector<Action> actions = std::exchange(actions_, {}); !actions.empty();) {
+      preconditions.remove_satisfied(execution_,
+                                     std::bind_front(&CompletionRun::is_deferred, this));
+      std::vector<Action> blocked_actions = take_blocked_actions(actions, preconditions);
+      const bool has_progress = std::ranges::any_of(actions, [](const Action& action) {
+        return !action.deleted_keys.empty() || !action.updates.empty();
+      });
+      run_actions(std::exchange(actions, std::move(blocked_actions)));
+      if (!has_progress) preconditions.verify_remaining(execution_);
+    }
+    check_keys(checks);
+  }
+
+  // Takes those that an action could affect. The others share the rounds at the statement's end.
+  std::vector<Work> take_removal_checks() {
+    close_checks();
+    std::vector<Work> checks;
+    for (Work& work : earlier_work_) {
+      if (std::ranges::none_of(work.plan->child->foreign_keys, [&](const ForeignKey& key) {
+            return key.id != work.plan->definition.id && has_any_action(key);
+          }))
+        continue;
+      checks.push_back({.plan = work.plan,
+                        .removed_keys = std::exchange(work.removed_keys, {}),
+                        .restricted_keys = std::exchange(work.restricted_keys, {})});
+    }
+    return checks;
+  }
+
+  // Several updates of one key's children keep their order, which sort_updates() decides.
+  static std::vector<Action> take_blocked_actions(std::vector<Action>& actions,
+                                                  const ActionPreconditions& preconditions) {
+    std::map<const ForeignKeyPlan*, std::size_t> update_counts;
+    for (const Action& action : actions) update_counts[action.plan] += action.updates.size();
+    std::vector<Action> blocked_actions;
+    for (Action& action : actions) {
+      Action blocked{action.plan};
+      absl::erase_if(action.deleted_keys, [&](const auto& entry) {
+        return preconditions.is_blocked(*action.plan, entry.first) &&
+               blocked.deleted_keys.insert(entry).second;
+      });
+      if (update_counts[action.plan] == 1 && !action.updates.empty() &&
+          preconditions.is_blocked(*action.plan, encode_key_values(action.updates[0].old_key)))
+        blocked.updates = std::exchange(action.updates, {});
+      if (!blocked.deleted_keys.empty() || !blocked.updates.empty())
+        blocked_actions.push_back(std::move(blocked));
+    }
+    return blocked_actions;
   }
 
   // The actions share a round, unless one follows an update of its table whose changes are not
@@ -282,7 +347,7 @@ class CompletionRun {
       const ForeignKeyPlan& plan = *work.plan;
       plan.verify_unreferenced(execution_, work.restricted_keys, true);
       plan.verify_keys(execution_, std::move(work.defaulted_keys), true);
-      if (plan.definition.is_deferrable && try_to_defer(work)) continue;
+      if (try_to_defer(work)) continue;
       plan.verify_keys(execution_, std::move(work.removed_keys), true);
       // An action or a routine may have changed or deleted the child that required a key.
       if (may_have_changed_child_ || plan.has_invalid_parent_key() ||
@@ -366,11 +431,16 @@ class CompletionRun {
         [&](StatementContext& context) { return use_deferred_checks(context, function); });
   }
 
+  bool is_deferred(const ForeignKey& key) {
+    bool result = false;
+    if (key.is_deferrable)
+      use_checks([&](const DeferredChecks& checks) { result = checks.is_deferred(key); });
+    return result;
+  }
+
   bool try_to_defer(Work& work) {
     const ForeignKey& definition = work.plan->definition;
-    bool is_deferred = false;
-    use_checks([&](const DeferredChecks& checks) { is_deferred = checks.is_deferred(definition); });
-    if (!is_deferred || execution_.is_dry_run) return false;
+    if (!is_deferred(definition) || execution_.is_dry_run) return false;
     std::vector<RequestPointer> lookup =
         work.plan->submit_parent_lookup(execution_, work.required_keys);
     use_checks([&](DeferredChecks& checks) {
@@ -400,6 +470,7 @@ class CompletionRun {
   std::map<std::uint64_t, std::pair<const ShadowPlan*, ShadowPlan::Changes>> shadow_changes_;
   std::vector<Action> actions_;        // In the order of their writes.
   std::size_t first_open_action_ = 0;  // The first of the write that is being completed.
+  ActionPreconditions preconditions_;  // Of `actions_`.
   std::vector<std::function<void()>> triggers_;
   using TriggerList = std::vector<const CompiledTrigger*>;
   // By source, table id and event.
@@ -564,7 +635,12 @@ const WriteCompletion::TablePlan& WriteCompletion::add_table(
       if (key.parent_id != table->id) continue;
       const ForeignKeyPlan& key_plan =
           *plan.referencing_keys.emplace_back(get_key_plan(child, key));
-      if (key_plan.delete_program || key_plan.update_program) add_table(logical, child, true);
+      for (const ForeignKeyPlan* earlier : plan.referencing_keys) {
+        if (earlier != &key_plan && earlier->child->id == child->id && has_any_action(key) &&
+            !(earlier->delete_program && earlier->update_program))
+          plan.ordered_keys.emplace_back(earlier, &key_plan);
+      }
+      if (has_any_action(key)) add_table(logical, child, true);
       const auto is_other_action = [&](const ForeignKey& other) {
         return other.id != key.id && other.parent_id == table->id && has_action(other, true);
       };

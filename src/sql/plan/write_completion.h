@@ -37,6 +37,9 @@ class WriteCompletion {
     // The ids of the tables in which one key's ON DELETE SET DEFAULT can cause a conflict that
     // another key's action removes. As in PostgreSQL, each deleted row runs both before the next.
     std::set<std::uint64_t> row_ordered_children;
+    // Each of `referencing_keys` that has a check, with each later one of its child that has an
+    // action. See ActionPreconditions.
+    std::vector<std::pair<const ForeignKeyPlan*, const ForeignKeyPlan*>> ordered_keys;
     std::list<GlobalKeyPlan> global_keys;
     std::optional<ShadowPlan> shadow;
     std::optional<Program> insert_program;  // For the rows that move.
