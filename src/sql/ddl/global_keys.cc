@@ -99,7 +99,7 @@ EntryQuery make_entry_query(const Catalog& catalog, const Table& table, const In
     }
   }
   const std::string select_text = fmt::format(
-      "SELECT {0}({1}, {2}), {2}, {3} FROM {4} AS {5} WHERE CASE WHEN {6} THEN "
+      "SELECT pg_catalog.{0}({1}, {2}), {2}, {3} FROM {4} AS {5} WHERE CASE WHEN {6} THEN "
       "pg_catalog.num_nulls({2}) = 0 "
       "END",
       key_site_function_name, index.global_site_count, fmt::join(values, ", "),
