@@ -19,6 +19,7 @@ struct ColumnDescription {
   std::string name;
   Oid type = 0;
   int number = 0;  // Its attnum, which survives a rename. describe_result() does not set it.
+  std::vector<std::string> labels = {};  // Of an enum. Nor does it set these.
   bool operator==(const ColumnDescription&) const = default;
 };
 

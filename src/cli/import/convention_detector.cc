@@ -16,17 +16,14 @@ void ConventionDetector::add_cell(const CsvCell& cell, const Readings& readings)
   const std::size_t index = readings[0] ? 0 : 1;
   if (!index_) {
     index_ = index;
-    deciding_cell_ = cell;
+    cause_ =
+        fmt::format("\"{:.80}\" in line {}, column {} needs", cell.text, cell.line, cell.column);
   }
   if (index == *index_) return;
-  const std::string cause =
-      deciding_cell_ ? fmt::format("\"{:.80}\" in line {}, column {} needs", deciding_cell_->text,
-                                   deciding_cell_->line, deciding_cell_->column)
-                     : "the option is";
   throw CsvError(
       cell.line, cell.column,
       fmt::format("\"{:.80}\" needs {} {}, but {} {}; a file must follow one convention", cell.text,
-                  names_.option, names_.values[index], cause, names_.values[*index_]));
+                  names_.option, names_.values[index], cause_, names_.values[*index_]));
 }
 
 std::size_t ConventionDetector::get_convention() const {

@@ -29,8 +29,7 @@ class ConventionDetector {
   ConventionDetector(Names names, std::optional<std::size_t> chosen_index)
       : names_(names), index_(chosen_index) {}
 
-  // Throws CsvError if `cell` contradicts the option or an earlier cell. The strings of `cell` must
-  // outlive the detector.
+  // Throws CsvError if `cell` contradicts the option or an earlier cell.
   void add_cell(const CsvCell& cell, const Readings& readings);
   // Returns the index of the file's convention. Throws CsvError if a cell has two readings, and
   // neither the option nor another cell selects one.
@@ -39,8 +38,8 @@ class ConventionDetector {
  private:
   Names names_;
   std::optional<std::size_t> index_;
-  std::optional<CsvCell> deciding_cell_;
-  std::optional<CsvError> ambiguity_;  // Of the first cell with two readings.
+  std::string cause_ = "the option is";  // Of `index_`, for an error message.
+  std::optional<CsvError> ambiguity_;    // Of the first cell with two readings.
 };
 
 }  // namespace interlock::cli

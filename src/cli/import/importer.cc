@@ -37,6 +37,12 @@ std::vector<ColumnDescription> describe_columns(SqlConnection& connection,
     const auto column = std::ranges::find(columns, row[0], &ColumnDescription::name);
     if (column != columns.end()) column->number = std::stoi(row[1]);
   }
+  for (const auto& row :
+       connection.execute("SELECT enumtypid, enumlabel FROM pg_enum ORDER BY oid")) {
+    for (ColumnDescription& column : columns) {
+      if (column.type == std::stoul(row[0])) column.labels.push_back(row[1]);
+    }
+  }
   return columns;
 }
 

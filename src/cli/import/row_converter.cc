@@ -5,45 +5,13 @@
 #include <xxhash.h>
 
 #include "base/ascii.h"
+#include "cli/import/column_format.h"
 #include "cli/import/convention_detector.h"
 #include "sql/types/type.h"
 
 namespace interlock::cli {
 namespace {
 
-enum class ValueKind { text, integer, decimal, date, other };
-
-ValueKind get_value_kind(Oid type) {
-  using enum sql::TypeId;
-  switch (sql::TypeId{type}) {
-    case text:
-    case character:
-    case varchar:
-      return ValueKind::text;
-    case smallint:
-    case integer:
-    case bigint:
-      return ValueKind::integer;
-    case real:
-    case double_precision:
-    case numeric:
-      return ValueKind::decimal;
-    case date:
-    case timestamp:
-    case timestamptz:
-      return ValueKind::date;
-    default:
-      return ValueKind::other;
-  }
-}
-
-bool is_date_array(Oid type) {
-  using enum sql::TypeId;
-  const sql::TypeId id{type};
-  return id == date_array || id == timestamp_array || id == timestamptz_array;
-}
-
-// An array is sent unchanged, so the server would read its dates without the file's date order.
 void check_date_array(const CsvCell& cell) {
   const absl::string_view text(cell.text.data(), cell.text.size());
   const auto delimiters = absl::ByAnyChar("{},");
@@ -54,6 +22,18 @@ void check_date_array(const CsvCell& cell) {
       throw CsvError(cell.line, cell.column, "write the dates of an array as YYYY-MM-DD");
     }
   }
+}
+
+// Calls `visitor` with each number or date in `field`, which is of `column`.
+void visit_scalars(const CsvField& field, const ColumnDescription& column,
+                   absl::FunctionRef<void(ScalarKind, std::string_view)> visitor) {
+  const ScalarKind kind = get_scalar_kind(column.type);
+  if (kind == ScalarKind::other) return;
+  convert_scalars(column.type, unescape_field({trim_cell_text(field.text), field.is_quoted}),
+                  [&](std::string_view scalar) {
+                    visitor(kind, scalar);
+                    return std::string(scalar);
+                  });
 }
 
 template <typename Convention>
@@ -96,7 +76,7 @@ bool RowConverter::has_quoted_string(const CsvRecord& record) const {
     if (!target) continue;
     if (index >= record.fields.size()) return false;
     const CsvField& field = record.fields[index];
-    has_string = has_string || (field.is_quoted && convert_field(field, target->type));
+    has_string = has_string || (field.is_quoted && convert_field(field, *target));
   }
   return has_string;
 }
@@ -107,7 +87,26 @@ void RowConverter::detect_conventions(std::string_view text, SpellingOptions spe
   // 1.234 is how programs write a fraction, so it needs the option only in a file with a sign of
   // the regions where the point groups digits: semicolons, or dates such as 31.12.2026.
   std::optional<CsvCell> plain_fraction;
+  std::string plain_fraction_text;
   bool is_regional = layout_.delimiter == ';';
+  const auto add_date = [&](const CsvCell& cell) {
+    try {
+      orders.add_cell(cell, read_date(cell.text));
+    } catch (const std::invalid_argument& error) {
+      throw CsvError(cell.line, cell.column, error.what());
+    }
+    is_regional |= cell.text.find('.') <= 2;
+  };
+  const auto add_number = [&](const CsvCell& cell, ScalarKind kind) {
+    if (cell.text.find_first_of(".,") == cell.text.npos) return;
+    const Readings readings = read_number(cell.text);
+    if (kind == ScalarKind::integer || readings[0] != cell.text || !readings[1] ||
+        readings[0] == readings[1]) {
+      marks.add_cell(cell, readings);
+    } else if (!plain_fraction) {
+      plain_fraction = {cell.line, cell.column, plain_fraction_text = cell.text};
+    }
+  };
 
   CsvReader reader = make_reader(text, layout_.first_record);
   for (CsvRecord record; reader.read_record(record);) {
@@ -117,32 +116,18 @@ void RowConverter::detect_conventions(std::string_view text, SpellingOptions spe
       if (!target) continue;
       const CsvCell cell{record.position.line, target->name,
                          trim_cell_text(record.fields[index].text)};
-      const ValueKind kind = get_value_kind(target->type);
-      if (kind == ValueKind::date) {
-        try {
-          orders.add_cell(cell, read_date(cell.text));
-        } catch (const std::invalid_argument& error) {
-          throw CsvError(cell.line, cell.column, error.what());
-        }
-        is_regional |= cell.text.find('.') <= 2;
-      } else if (is_date_array(target->type)) {
-        check_date_array(cell);
-      } else if (kind == ValueKind::integer || kind == ValueKind::decimal) {
-        // It usually stands for a missing value, but would pass CHECK (x >= 0) and make sums NaN.
-        if (sql::TypeId{target->type} == sql::TypeId::numeric &&
-            equals_ignoring_case(cell.text, "nan")) {
-          throw CsvError(cell.line, cell.column,
-                         "numeric NaN is not imported; leave the field empty for NULL");
-        }
-        if (cell.text.find_first_of(".,") == cell.text.npos) continue;
-        const Readings readings = read_number(cell.text);
-        if (kind == ValueKind::integer || readings[0] != cell.text || !readings[1] ||
-            readings[0] == readings[1]) {
-          marks.add_cell(cell, readings);
-        } else if (!plain_fraction) {
-          plain_fraction = cell;
-        }
+      // It usually stands for a missing value, but would pass CHECK (x >= 0) and make sums NaN.
+      if (sql::TypeId{target->type} == sql::TypeId::numeric &&
+          equals_ignoring_case(cell.text, "nan")) {
+        throw CsvError(cell.line, cell.column,
+                       "numeric NaN is not imported; leave the field empty for NULL");
       }
+      if (is_array_type(target->type) && get_scalar_kind(target->type) == ScalarKind::date)
+        check_date_array(cell);
+      visit_scalars(record.fields[index], *target, [&](ScalarKind kind, std::string_view scalar) {
+        const CsvCell part{cell.line, cell.column, scalar};
+        kind == ScalarKind::date ? add_date(part) : add_number(part, kind);
+      });
     }
   }
   if (plain_fraction && is_regional) {
@@ -168,7 +153,7 @@ void RowConverter::convert_record(const CsvRecord& record, std::vector<Value>& v
       throw CsvError(line, std::to_string(index + 1),
                      fmt::format("the value \"{:.80}\" has no header", field.text));
     }
-    values.push_back(convert_field(field, layout_.columns[index].target->type));
+    values.push_back(convert_field(field, *layout_.columns[index].target));
   }
   if (values.size() < columns_.size()) {
     throw CsvError(
@@ -191,16 +176,16 @@ std::int64_t RowConverter::hash_conversion(std::string_view text, CsvPosition po
     const std::size_t field_count = std::min(record.fields.size(), layout_.columns.size());
     for (std::size_t index = 0; index < field_count; ++index) {
       const std::optional<ColumnDescription>& target = layout_.columns[index].target;
-      const ValueKind kind = target ? get_value_kind(target->type) : ValueKind::other;
-      const std::string_view cell = trim_cell_text(record.fields[index].text);
-      if (kind == ValueKind::text) {
-        uses_quoting |= record.fields[index].is_quoted && record.fields[index].text.empty();
-      } else if (kind == ValueKind::date) {
-        uses_date_order = uses_date_order || is_ambiguous(read_date(cell));
-      } else if ((kind == ValueKind::integer || kind == ValueKind::decimal) &&
-                 cell.find_first_of(".,") != cell.npos) {
-        uses_decimal_mark = uses_decimal_mark || is_ambiguous(read_number(cell));
-      }
+      if (!target) continue;
+      const CsvField& field = record.fields[index];
+      uses_quoting |= field.is_quoted && field.text.empty() && is_verbatim_value(*target, "");
+      visit_scalars(field, *target, [&](ScalarKind kind, std::string_view scalar) {
+        if (kind == ScalarKind::date) {
+          uses_date_order = uses_date_order || is_ambiguous(read_date(scalar));
+        } else if (scalar.find_first_of(".,") != scalar.npos) {
+          uses_decimal_mark = uses_decimal_mark || is_ambiguous(read_number(scalar));
+        }
+      });
     }
   }
   std::string description =
@@ -215,24 +200,20 @@ std::int64_t RowConverter::hash_conversion(std::string_view text, CsvPosition po
   return static_cast<std::int64_t>(XXH64(description.data(), description.size(), 0));
 }
 
-RowConverter::Value RowConverter::convert_field(const CsvField& field, Oid type) const {
-  const ValueKind kind = get_value_kind(type);
-  if (kind == ValueKind::text) {
-    const bool is_explicit = field.is_quoted && !is_every_field_quoted_;
-    return field.text.empty() && !is_explicit ? Value() : unescape_field(field);
-  }
-  const std::string_view text = trim_cell_text(field.text);
+RowConverter::Value RowConverter::convert_field(const CsvField& field,
+                                                const ColumnDescription& column) const {
+  if (field.text.empty() && (!field.is_quoted || is_every_field_quoted_)) return std::nullopt;
+  std::string value = unescape_field(field);
+  if (is_verbatim_value(column, value)) return value;
+  const std::string_view text = trim_cell_text(value);
   if (text.empty()) return std::nullopt;
-  switch (kind) {
-    case ValueKind::integer:
-      return remove_zero_fraction(read_number(text)[decimal_mark_index_].value());
-    case ValueKind::decimal:
-      return read_number(text)[decimal_mark_index_];
-    case ValueKind::date:
-      return read_date(text)[date_order_index_];
-    default:
-      return unescape_field({text, field.is_quoted});
-  }
+  const ScalarKind kind = get_scalar_kind(column.type);
+  if (kind == ScalarKind::other) return std::string(text);
+  return convert_scalars(column.type, text, [&](std::string_view scalar) {
+    if (kind == ScalarKind::date) return read_date(scalar)[date_order_index_].value();
+    std::string number = read_number(scalar)[decimal_mark_index_].value();
+    return kind == ScalarKind::integer ? remove_zero_fraction(std::move(number)) : number;
+  });
 }
 
 void append_copy_line(const std::vector<RowConverter::Value>& values, std::string& output) {

@@ -43,7 +43,7 @@ class RowConverter {
   void detect_conventions(std::string_view text, SpellingOptions spelling);
   // True if the blank `record` has all columns, and a quoted string that is a value and not NULL.
   bool has_quoted_string(const CsvRecord& record) const;
-  Value convert_field(const CsvField& field, Oid type) const;
+  Value convert_field(const CsvField& field, const ColumnDescription& column) const;
 
   CsvLayout layout_;
   bool is_every_field_quoted_;  // The writer then has no other spelling of NULL than "".
