@@ -13,13 +13,17 @@
 #include <vector>
 
 #include "base/serialization.h"
+#include "sql/ddl/job_chunks.h"
 #include "sql/execute/changed_rows.h"
+#include "sql/execute/range_split.h"
 #include "sql/jobs/job_store.h"
 #include "sql/parse/quoting.h"
 #include "sql/recovery/recovery_start.h"
 
 namespace interlock::sql {
 namespace {
+
+constexpr std::uint64_t max_child_page_bytes = std::uint64_t{16} << 20;
 
 struct ChildKey {
   std::shared_ptr<const Table> child;
@@ -36,10 +40,9 @@ std::optional<ChildKey> find_next_foreign_key(const Catalog& catalog, std::uint6
   return next;
 }
 
-std::string format_child_columns(std::span<const std::uint32_t> columns,
-                                 fmt::format_string<const std::uint32_t&> pattern = "child.c{}") {
+std::string format_child_columns(std::span<const std::uint32_t> columns) {
   std::vector<std::string> texts;
-  for (const std::uint32_t column : columns) texts.push_back(fmt::format(pattern, column));
+  for (const std::uint32_t column : columns) texts.push_back(fmt::format("child.c{}", column));
   return fmt::format("{}", fmt::join(texts, ", "));
 }
 
@@ -58,32 +61,24 @@ class ChildPage {
     renaming.put_table(table);
     catalog_ = std::make_shared<const Catalog>(
         step.get_catalog().select_database(table.database_id).apply_change(renaming));
-
-    paged_columns_ = child_.get_primary_key().columns;
-    source_ = fmt::format("{} child WHERE true", catalog_->format_qualified_name(child_.name));
-    if (child_.fixed_site != 0) return;
-    source_ += fmt::format(" AND child.c{} = {}", paged_columns_.front(), step.get_cursor().site());
-    paged_columns_ = paged_columns_.subspan(1);
   }
 
   // Moves the cursor's key past the page. That is empty after the last one.
   Task<> check_rows(std::uint32_t row_count) {
-    const std::string columns = format_child_columns(paged_columns_);
-    const std::string previous_key = step_.get_cursor().key();
-    std::string last_key;
-    if (!paged_columns_.empty()) {
-      Task<std::vector<Row>> search = step_.run_query(
-          fmt::format("SELECT pg_catalog.concat_ws(', ', {0}) FROM (SELECT {1} FROM {2} AND {3} "
-                      "ORDER BY {1} OFFSET {4} LIMIT 1) child",
-                      format_child_columns(paged_columns_, "pg_catalog.quote_literal(c{})"),
-                      columns, source_, format_page_condition(columns, previous_key), row_count),
-          catalog_);
-      const std::vector<Row> ends = co_await search;
-      if (!ends.empty()) last_key = ends.front().front().get_string();
-    }
-    step_.get_cursor().set_key(last_key);
+    proto::RecoveryCursor& cursor = step_.get_cursor();
+    SiteSpan page{cursor.site(), make_key_span(child_.get_primary_key(), {}).value()};
+    // The cursor of release 0.4.0 has SQL literals, and the site then starts again.
+    if (cursor.key().starts_with(page.span.begin)) page.span.begin = cursor.key();
+    SiteOperations split;
+    split.push_back({page.site, make_range_split_operation({page.span.begin, page.span.end},
+                                                           {row_count, max_child_page_bytes, 1})});
+    const OperationResults results = co_await step_.run_operations(std::move(split));
+    cursor.clear_key();
+    for (const std::string& key : decode_range_split(results.front()).keys)
+      cursor.set_key(page.span.end = key);
     Task<std::vector<Row>> search = step_.run_query(
-        format_orphan_query(format_page_condition(columns, previous_key, last_key)), catalog_);
+        format_orphan_query(format_chunk_condition(*catalog_->find_table_by_id(child_.id), page)),
+        catalog_);
     const std::vector<Row> orphans = co_await search;
     if (!orphans.empty()) record_orphans(orphans);
   }
@@ -100,13 +95,13 @@ class ChildPage {
           quote_identifier(parent->columns[key_.parent_columns[index]].name), key_.columns[index]));
     }
     return fmt::format(
-        "SELECT {0}, {1}, pg_catalog.count(*) OVER () FROM {2} AND {3} AND "
+        "SELECT {0}, {1}, pg_catalog.count(*) OVER () FROM {2} child WHERE {3} AND "
         "pg_catalog.num_nulls({0}) < {4} AND NOT EXISTS (SELECT FROM {5} parent WHERE {6}) "
         "ORDER BY {1} LIMIT {7}",
         format_child_columns(key_.columns), format_child_columns(child_.get_primary_key().columns),
-        source_, condition, key_.is_match_full ? key_.columns.size() : 1,
-        catalog_->format_qualified_name(parent->name), fmt::join(equalities, " AND "),
-        max_reported_violation_count);
+        catalog_->format_qualified_name(child_.name), condition,
+        key_.is_match_full ? key_.columns.size() : 1, catalog_->format_qualified_name(parent->name),
+        fmt::join(equalities, " AND "), max_reported_violation_count);
   }
 
   std::string describe_orphan(const Row& orphan) const {
@@ -143,8 +138,6 @@ class ChildPage {
   const Table& child_;
   const ForeignKey& key_;
   std::shared_ptr<const Catalog> catalog_;
-  std::span<const std::uint32_t> paged_columns_;  // The primary key without the site column.
-  std::string source_;                            // A FROM item and the start of its WHERE.
 };
 
 void report_finish(RecoveryStep& step) {

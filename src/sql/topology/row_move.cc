@@ -11,6 +11,7 @@
 #include "sql/execute/range_split.h"
 #include "sql/parse/quoting.h"
 #include "sql/types/row_encoding.h"
+#include "sql/types/text_format.h"
 
 namespace interlock::sql {
 namespace {
@@ -102,28 +103,47 @@ class DerivedChanges {
   std::set<std::uint64_t> checked_table_ids_;
 };
 
-// Returns `pattern` for each of the names of `columns`, separated by commas.
-std::string format_columns(const Table& table, const std::vector<std::uint32_t>& columns,
-                           fmt::format_string<std::string> pattern = "{}") {
-  std::vector<std::string> texts;
-  texts.reserve(columns.size());
-  for (const std::uint32_t column : columns)
-    texts.push_back(fmt::format(pattern, quote_identifier(table.columns[column].name)));
-  return fmt::format("{}", fmt::join(texts, ", "));
+// An integer is unquoted, so that it can be compared with a column of a narrower type.
+RowMover::Literal format_literal(const Column& column, const Value& value) {
+  if (value.is_null()) return std::nullopt;
+  const std::string text = format_text(value, column.type);
+  return column.type.is_integer() ? text : quote_literal(text);
 }
 
-// Returns conditions that together select the rows whose `columns` equal one of `keys`.
+// Returns conditions that together select the rows whose `columns` are not distinct from one of
+// `keys`. A row key can hold NULL in a former site column.
 std::vector<std::string> format_key_conditions(const Table& table,
                                                const std::vector<std::uint32_t>& columns,
-                                               const std::set<std::string>& keys) {
+                                               const std::set<RowMover::Key>& keys) {
+  std::map<std::string, std::vector<std::string>> lists;  // By the text that precedes them.
+  for (const RowMover::Key& key : keys) {
+    std::string prefix;
+    std::vector<std::uint32_t> compared_columns;
+    std::vector<std::string_view> literals;
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      if (key[index]) {
+        compared_columns.push_back(columns[index]);
+        literals.emplace_back(*key[index]);
+      } else {
+        prefix += quote_identifier(table.columns[columns[index]].name) + " IS NULL AND ";
+      }
+    }
+    lists[fmt::format("{}({}) IN", prefix, format_column_names(table, compared_columns))].push_back(
+        fmt::format("({})", fmt::join(literals, ", ")));
+  }
   std::vector<std::string> conditions;
-  for (auto first = keys.begin(); first != keys.end();) {
-    const auto last = std::ranges::next(first, max_listed_key_count, keys.end());
-    conditions.push_back(fmt::format("({}) IN (({}))", format_columns(table, columns),
-                                     fmt::join(first, last, "), (")));
-    first = last;
+  for (const auto& [prefix, list] : lists) {
+    for (auto first = list.begin(); first != list.end();) {
+      const auto last = std::ranges::next(first, max_listed_key_count, list.end());
+      conditions.push_back(fmt::format("{} ({})", prefix, fmt::join(first, last, ", ")));
+      first = last;
+    }
   }
   return conditions;
+}
+
+std::string quote_site_column(const Table& table) {
+  return quote_identifier(table.columns[get_site_position(table)].name);
 }
 
 }  // namespace
@@ -171,26 +191,25 @@ RowMover::RowMover(const Catalog& catalog, SiteId source, SiteId target)
   }
 }
 
-// Returns the values of `columns` in the source's rows that satisfy `tail`, unless one is NULL.
-Task<std::vector<std::string>> RowMover::select_keys(JobTransaction& transaction,
-                                                     const Table& table,
-                                                     std::vector<std::uint32_t> columns,
-                                                     std::string tail) {
+// Returns the values of `columns` in the source's rows that satisfy `tail`.
+Task<std::vector<RowMover::Key>> RowMover::select_keys(JobTransaction& transaction,
+                                                       const Table& table,
+                                                       std::vector<std::uint32_t> columns,
+                                                       std::string tail) {
   const std::shared_ptr<const Catalog>& catalog = database_catalogs_.at(table.database_id);
   Task<StatementResult> query = transaction.run_query(
-      fmt::format("SELECT {} FROM {} WHERE {} = {} AND {}",
-                  format_columns(table, columns, "pg_catalog.quote_literal({}::pg_catalog.text)"),
-                  catalog->format_qualified_name(table.name),
-                  format_columns(table, {get_site_position(table)}), source_, tail),
+      fmt::format("SELECT {} FROM {} WHERE {} = {} AND {}", format_column_names(table, columns),
+                  catalog->format_qualified_name(table.name), quote_site_column(table), source_,
+                  tail),
       catalog);
   const StatementResult result = co_await query;
-  std::vector<std::string> keys;
+  std::vector<Key> keys;
   for (std::string_view bytes = result.rows.get_bytes(); !bytes.empty();) {
-    Row literals;
-    consume_row(bytes, literals);
-    if (std::ranges::any_of(literals, &Value::is_null)) continue;
-    std::string& key = keys.emplace_back();
-    for (const Value& literal : literals) key += (key.empty() ? "" : ", ") + literal.get_string();
+    Row values;
+    consume_row(bytes, values);
+    Key& key = keys.emplace_back();
+    for (std::size_t index = 0; index < columns.size(); ++index)
+      key.push_back(format_literal(table.columns[columns[index]], values[index]));
   }
   co_return keys;
 }
@@ -215,7 +234,7 @@ Task<RowMover::KeysByTable> RowMover::find_bound_rows(JobTransaction& transactio
     for (auto [entry, end] = links_.equal_range(id); entry != end; ++entry) {
       const Link& link = entry->second;
       const Table& other = *catalog_->find_table_by_id(link.table_id);
-      std::set<std::string> values = keys;
+      std::set<Key> values = keys;
       if (link.own_columns != table.get_primary_key().columns) {
         values.clear();
         for (const std::string& condition :
@@ -224,10 +243,13 @@ Task<RowMover::KeysByTable> RowMover::find_bound_rows(JobTransaction& transactio
           values.insert(found.begin(), found.end());
         }
       }
+      // A foreign key with a NULL connects no rows.
+      std::erase_if(values,
+                    [](const Key& key) { return !std::ranges::all_of(key, &Literal::has_value); });
       for (const std::string& condition : format_key_conditions(other, link.columns, values)) {
         const auto found =
             co_await select_keys(transaction, other, other.get_primary_key().columns, condition);
-        for (const std::string& key : found) {
+        for (const Key& key : found) {
           if (rows[other.id].insert(key).second) frontier[other.id].insert(key);
         }
       }
@@ -236,15 +258,16 @@ Task<RowMover::KeysByTable> RowMover::find_bound_rows(JobTransaction& transactio
   co_return rows;
 }
 
-Task<> RowMover::update_rows(JobTransaction& transaction, const Table& table,
-                             std::string condition) {
+Task<std::uint64_t> RowMover::update_rows(JobTransaction& transaction, const Table& table,
+                                          std::string condition) {
   const std::shared_ptr<const Catalog>& catalog = database_catalogs_.at(table.database_id);
-  Task<StatementResult> update = transaction.run_query(
-      fmt::format("UPDATE {0} SET {1} = {2} WHERE {1} = {3} AND {4}",
-                  catalog->format_qualified_name(table.name),
-                  format_columns(table, {get_site_position(table)}), target_, source_, condition),
-      catalog);
-  co_await update;
+  Task<StatementResult> update =
+      transaction.run_query(fmt::format("UPDATE {0} SET {1} = {2} WHERE {1} = {3} AND {4}",
+                                        catalog->format_qualified_name(table.name),
+                                        quote_site_column(table), target_, source_, condition),
+                            catalog);
+  const StatementResult result = co_await update;
+  co_return result.row_count;
 }
 
 Task<std::string> RowMover::move_batch(JobTransaction& transaction, const Table& table,
@@ -262,17 +285,23 @@ Task<std::string> RowMover::move_batch(JobTransaction& transaction, const Table&
     co_await update_rows(transaction, table, range);
     co_return next_key;
   }
-  const std::vector<std::string> keys =
+  const std::vector<Key> keys =
       co_await select_keys(transaction, table, table.get_primary_key().columns, range);
   KeysByTable first_rows;
   first_rows[table.id].insert(keys.begin(), keys.end());
   const KeysByTable rows = co_await find_bound_rows(transaction, std::move(first_rows));
   for (const auto& [id, table_keys] : rows) {
     const Table& moved = *catalog_->find_table_by_id(id);
+    std::uint64_t moved_count = 0;
     for (const std::string& condition :
          format_key_conditions(moved, moved.get_primary_key().columns, table_keys)) {
-      co_await update_rows(transaction, moved, condition);
+      moved_count += co_await update_rows(transaction, moved, condition);
     }
+    // The updates do not enforce the binding keys, which hold only if every bound row has moved.
+    if (moved_count == table_keys.size()) continue;
+    throw_error(error_code::foreign_key_violation,
+                "foreign keys connect {} rows of table \"{}\" at site {}, but {} would move",
+                table_keys.size(), moved.name, source_, moved_count);
   }
   co_return next_key;
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -19,6 +20,9 @@ namespace interlock::sql {
 // site column. No trigger fires. The tasks throw Error.
 class RowMover {
  public:
+  using Literal = std::optional<std::string>;  // SQL, or nullopt for NULL.
+  using Key = std::vector<Literal>;
+
   RowMover(const Catalog& catalog, SiteId source, SiteId target);
 
   // Returns the tables with a site column, parents first.
@@ -30,7 +34,7 @@ class RowMover {
                                std::string first_key, std::uint32_t row_count);
 
  private:
-  using KeysByTable = std::map<std::uint64_t, std::set<std::string>>;
+  using KeysByTable = std::map<std::uint64_t, std::set<Key>>;
 
   // One direction of a binding key: the rows of `table_id` whose `columns` equal `own_columns`.
   struct Link {
@@ -39,10 +43,12 @@ class RowMover {
     std::vector<std::uint32_t> columns;
   };
 
-  Task<std::vector<std::string>> select_keys(JobTransaction& transaction, const Table& table,
-                                             std::vector<std::uint32_t> columns, std::string tail);
+  Task<std::vector<Key>> select_keys(JobTransaction& transaction, const Table& table,
+                                     std::vector<std::uint32_t> columns, std::string tail);
   Task<KeysByTable> find_bound_rows(JobTransaction& transaction, KeysByTable frontier);
-  Task<> update_rows(JobTransaction& transaction, const Table& table, std::string condition);
+  // Returns their number.
+  Task<std::uint64_t> update_rows(JobTransaction& transaction, const Table& table,
+                                  std::string condition);
 
   const SiteId source_;
   const SiteId target_;

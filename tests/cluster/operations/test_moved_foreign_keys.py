@@ -4,6 +4,8 @@ import random
 
 import pytest
 
+from forced_recovery import read_report
+from servers import run_interlock
 from support import BY_SITE, SUCCESS, try_statement
 
 SCHEMA_COUNT = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 10))
@@ -110,3 +112,50 @@ def test_random_schema_has_no_orphan_after_a_move_or_its_reversal(start_cluster,
     for child, columns, parent, parent_columns in keys:
         assert connection.execute(f"SELECT {columns} FROM {child} EXCEPT "
                                   f"SELECT {parent_columns} FROM {parent}").fetchall() == []
+
+
+def create_table_with_null_in_its_row_key(cluster, table):
+    cluster.execute(f"CREATE TABLE {table} (id int PRIMARY KEY, depot int, site int, train_id int, "
+                    "UNIQUE (site, id)) WITH (site_column = 'depot')")
+    cluster.execute(f"ALTER TABLE {table} SET (site_column = 'site')")
+    cluster.execute(f"ALTER TABLE {table} ALTER depot DROP NOT NULL")
+    cluster.execute(f"INSERT INTO {table} VALUES (1, NULL, 2, 1), (2, 1, 2, 1), (3, NULL, 2, NULL)")
+
+
+def test_rows_with_null_in_a_former_site_column_move_together(start_cluster):
+    cluster = start_cluster(2)
+    for table in ("trains", "wagons"):
+        create_table_with_null_in_its_row_key(cluster, table)
+    cluster.execute("ALTER TABLE wagons ADD FOREIGN KEY (site, train_id) "
+                    "REFERENCES trains (site, id)")
+    run_interlock("local", "remove-site", "--data-dir", cluster.directory, "--site=2", "--move-to=1")
+    assert cluster.execute("SELECT site FROM trains UNION ALL SELECT site FROM wagons") == [(1,)] * 6
+
+
+def test_orphan_with_null_in_a_former_site_column_is_reported(start_cluster):
+    cluster = start_cluster(3)
+    cluster.execute("CREATE TABLE trains (id int PRIMARY KEY); INSERT INTO trains VALUES (1)",
+                    site=3)
+    create_table_with_null_in_its_row_key(cluster, "wagons")
+    cluster.execute("INSERT INTO wagons SELECT n, NULL, 2, 1 FROM generate_series(4, 6001) n")
+    cluster.execute("ALTER TABLE wagons ADD FOREIGN KEY (train_id) REFERENCES trains")
+    cluster.run_command("kill", site=3)
+    cluster.remove_site(3, "--force")
+    (detail,), = read_report(cluster, "detail", "invalid_foreign_key")
+    assert "row_count=6000" in detail
+
+
+@pytest.mark.parametrize("parent_type, child_type, shared_value, other_value", [
+    ("bigint", "integer", "-1", "5000000000"), ("bigint", "smallint", "1", "-9223372036854775808"),
+    ("text", "varchar(2)", "'a'''", "'a''c'"), ("float8", "float8", "0.1", "'NaN'"),
+    ("timestamptz", "timestamptz", "now()", "'infinity'"), ("char(3)", "char(3)", "'a'", "' '")])
+def test_keys_of_each_type_move(start_cluster, parent_type, child_type, shared_value, other_value):
+    cluster = start_cluster(2)
+    cluster.execute(f"""
+        CREATE TABLE trains (site int, id {parent_type}, PRIMARY KEY (site, id)) {BY_SITE};
+        CREATE TABLE wagons (site int, train_id {child_type},
+            FOREIGN KEY (site, train_id) REFERENCES trains) {BY_SITE};
+        INSERT INTO trains VALUES (2, {shared_value}), (2, {other_value});
+        INSERT INTO wagons VALUES (2, {shared_value})""")
+    cluster.remove_site(2, "--move-to", 1)
+    assert cluster.execute("SELECT site FROM trains UNION ALL SELECT site FROM wagons") == [(1,)] * 3
