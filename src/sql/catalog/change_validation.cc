@@ -80,6 +80,10 @@ void validate_catalog_change(const Catalog& catalog, const CatalogChange& change
                              std::optional<JobId> job_id) {
   if (const std::shared_ptr<const Table> table = find_busy_table(catalog, change, job_id))
     throw make_busy_table_error(*table);
+  validate_key_spaces(catalog, change);
+}
+
+void validate_key_spaces(const Catalog& catalog, const CatalogChange& change) {
   const Catalog changed_catalog = catalog.apply_change(change);
   KeySpaceUsage before = collect_key_space_usage(catalog);
   const KeySpaceUsage after = collect_key_space_usage(changed_catalog);

@@ -16,5 +16,8 @@ namespace interlock::sql {
 // A violation of the last two is a defect of the caller, and throws Error (XX000).
 void validate_catalog_change(const Catalog& catalog, const CatalogChange& change,
                              std::optional<JobId> job_id = std::nullopt);
+// Checks only the last two. It is for a recovery or a change of the sites, which alters a table
+// with a pending change only under a new recovery epoch, so that its job rolls back.
+void validate_key_spaces(const Catalog& catalog, const CatalogChange& change);
 
 }  // namespace interlock::sql

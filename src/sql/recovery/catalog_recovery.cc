@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/big_endian.h"
+#include "sql/catalog/change_validation.h"
 #include "sql/catalog/pending_change.h"
 #include "sql/catalog/recovery_keys.h"
 #include "sql/execute/raw_operations.h"
@@ -104,8 +105,13 @@ Task<std::vector<StaleTable>> list_stale_tables(RecoveryStep& step, const SiteCa
   const SiteMap sites = step.get_context().get_site_map(newest);
   for (const auto& [site, version] : catalogs.versions) {
     if (version == newest.get_version()) continue;
+    // Tables `recovered_*` of several sites share a key space, and release 0.4.0 moved them to one.
+    std::set<KeySpace> key_spaces;
     for (const auto& stale : catalogs.get_stored(site).catalog.list_cluster_tables()) {
-      if (stale->is_internal()) continue;
+      const SiteId only_site = stale->get_only_site(site);
+      if (stale->is_internal() || (only_site != 0 && only_site != site) ||
+          !key_spaces.insert(stale->get_primary_key().key_space).second)
+        continue;
       std::shared_ptr<const Table> successor = find_successor(newest, *stale, site);
       if (successor && successor->id == stale->id && !needs_row_recovery(*stale, *successor) &&
           !is_drained(sites, site, *successor))
@@ -263,6 +269,7 @@ Task<bool> install_newest_catalog(RecoveryStep& step) {
       unpublish_incomplete_indexes(stale, environment, additions);
   }
   additions.version = newest.catalog.make_next_version(environment.draw_random_bits());
+  validate_key_spaces(newest.catalog, additions);
   const Catalog recovered = newest.catalog.apply_change(additions);
   for (const auto& [site, version] : catalogs.versions) {
     CatalogChange change = compute_catalog_difference(catalogs.get_stored(site), newest, recovered);

@@ -41,8 +41,5 @@ void invalidate_failed_key(RecoveryStep& step, const Error& error);
 // how much. This repeats a setval() that it has lost, and advances it by millions of values beyond
 // all that any site has recorded. A counter with too few values is suspended.
 Task<bool> recover_sequences(RecoveryStep& step);
-// Returns the position to which that advances `counter`, which is the one of `site`.
-std::uint64_t skip_lost_positions(const Sequence& sequence, SiteId site,
-                                  const proto::CounterState& counter);
 
 }  // namespace interlock::sql

@@ -8,6 +8,7 @@
 
 #include "base/serialization.h"
 #include "kv/topology.h"
+#include "sql/catalog/change_validation.h"
 #include "sql/catalog/recovery_keys.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/types/row_encoding.h"
@@ -93,6 +94,7 @@ Task<> RecoveryStep::send_final_operations() {
   }
   add_put_at_all_sites(report_rows);
   if (!catalog_change_.writes.empty()) {
+    validate_key_spaces(catalog_, catalog_change_);
     catalog_change_.version =
         catalog_.make_next_version(context_.get_environment().draw_random_bits());
     for (const SiteId site : list_sites())

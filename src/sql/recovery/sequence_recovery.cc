@@ -15,6 +15,7 @@
 #include "sql/execute/raw_operations.h"
 #include "sql/execute/sequence_counters.h"
 #include "sql/recovery/phases.h"
+#include "sql/recovery/sequence_records.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -25,16 +26,6 @@ constexpr std::uint64_t skipped_share_divisor = 8;
 constexpr std::uint64_t max_skipped_position_count = std::uint64_t{1} << 36;
 // More values than a site is assumed to lose.
 constexpr std::uint64_t min_skipped_position_count = std::uint64_t{1} << 22;
-
-// What all sites have recorded of one sequence. Every state has its origin.
-struct SequenceRecords {
-  Sequence sequence;
-  // The row of a site without a counter of its own is a copy of that of get_counter_site().
-  std::map<SiteId, proto::CounterState> counters;
-  std::vector<SiteId> sites_with_origin;  // Those at which a setval() has replaced the first.
-  // The positions to which earlier recoveries have moved each site's counter.
-  std::multimap<SiteId, proto::CounterState> skips;
-};
 
 std::string make_skip_prefix(const Sequence& sequence) {
   return make_recovery_key(RecoveryRowKind::sequence_skip) + sequence.counter_key;
@@ -54,24 +45,17 @@ Task<> read_sequence_records(RecoveryStep& step, std::vector<SequenceRecords>& p
   for (const SequenceRecords& records : page) {
     proto::CounterCommand command;
     command.set_key(records.sequence.counter_key);
-    const std::string prefix = make_skip_prefix(records.sequence);
     for (const SiteId site : sites) {
       reads.push_back({site, make_counter_operation(command)});
-      reads.push_back({site, make_scan_operation({prefix, prefix + '\xff'})});
+      reads.push_back({site, records.make_skip_scan()});
     }
   }
   const OperationResults results = co_await step.run_operations(std::move(reads));
   auto result = results.begin();
   for (SequenceRecords& records : page) {
     for (const SiteId site : sites) {
-      proto::CounterState& counter = records.counters[site] = decode_counter_state(*result++);
-      if (counter.has_origin()) records.sites_with_origin.push_back(site);
-      if (!counter.has_origin()) *counter.mutable_origin() = records.sequence.origin;
-      for (const auto& [key, row] : decode_scanned_rows(*result++)) {
-        proto::CounterState skip;
-        if (!parse_message(row, skip)) throw_malformed_encoding();
-        records.skips.emplace(static_cast<std::uint8_t>(key.back()), std::move(skip));
-      }
+      proto::CounterState counter = decode_counter_state(*result++);
+      records.add_site(site, std::move(counter), *result++);
     }
   }
 }
@@ -146,21 +130,6 @@ std::uint64_t skip_positions(const Sequence& sequence, SiteId site,
   return counter.position() + std::max(skipped_count, min_skipped_position_count);
 }
 
-// `counter` has the current origin, and is the one from which `site` hands out values.
-std::uint64_t find_unused_position(const SequenceRecords& records, SiteId site,
-                                   proto::CounterState counter) {
-  const Sequence& sequence = records.sequence;
-  // The site may have lost an earlier recovery too, and the values that followed it.
-  for (auto [skip, end] = records.skips.equal_range(site); skip != end; ++skip) {
-    if (have_same_origin(skip->second, counter))
-      counter.set_position(std::max(counter.position(), skip->second.position()));
-  }
-  const std::uint64_t past_own_values = skip_lost_positions(sequence, site, counter);
-  // No share is added to the others' positions, because they may have skipped one themselves.
-  counter.set_position(find_position_past_other_sites(records, site, counter));
-  return std::max(past_own_values, skip_positions(sequence, site, counter, 0));
-}
-
 void report_counter(RecoveryStep& step, const Sequence& sequence, SiteId site,
                     const proto::CounterState& counter) {
   if (counter.position() < suspended_position) {
@@ -219,9 +188,36 @@ std::optional<KeyValue> recover_counter(RecoveryStep& step, const SequenceRecord
 
 }  // namespace
 
-std::uint64_t skip_lost_positions(const Sequence& sequence, SiteId site,
-                                  const proto::CounterState& counter) {
-  return skip_positions(sequence, site, counter, compute_skipped_share(sequence, site, counter));
+proto::Operation SequenceRecords::make_skip_scan() const {
+  const std::string prefix = make_skip_prefix(sequence);
+  return make_scan_operation({prefix, prefix + '\xff'});
+}
+
+void SequenceRecords::add_site(SiteId site, proto::CounterState counter,
+                               const proto::OperationResult& skip_scan) {
+  if (counter.has_origin()) sites_with_origin.push_back(site);
+  if (!counter.has_origin()) *counter.mutable_origin() = sequence.origin;
+  counters[site] = std::move(counter);
+  for (const auto& [key, row] : decode_scanned_rows(skip_scan)) {
+    proto::CounterState skip;
+    if (!parse_message(row, skip)) throw_malformed_encoding();
+    skips.emplace(static_cast<std::uint8_t>(key.back()), std::move(skip));
+  }
+}
+
+std::uint64_t find_unused_position(const SequenceRecords& records, SiteId site,
+                                   proto::CounterState counter) {
+  const Sequence& sequence = records.sequence;
+  // The site may have lost an earlier recovery too, and the values that followed it.
+  for (auto [skip, end] = records.skips.equal_range(site); skip != end; ++skip) {
+    if (have_same_origin(skip->second, counter))
+      counter.set_position(std::max(counter.position(), skip->second.position()));
+  }
+  const std::uint64_t past_own_values =
+      skip_positions(sequence, site, counter, compute_skipped_share(sequence, site, counter));
+  // No share is added to the others' positions, because they may have skipped one themselves.
+  counter.set_position(find_position_past_other_sites(records, site, counter));
+  return std::max(past_own_values, skip_positions(sequence, site, counter, 0));
 }
 
 Task<bool> recover_sequences(RecoveryStep& step) {

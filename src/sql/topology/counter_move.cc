@@ -12,7 +12,7 @@
 #include "sql/catalog/sequence_suspension.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/execute/sequence_counters.h"
-#include "sql/recovery/phases.h"
+#include "sql/recovery/sequence_records.h"
 
 namespace interlock::sql {
 namespace {
@@ -68,21 +68,24 @@ void suspend_counters(SiteStep& step, const Sequence& sequence) {
       fmt::format("the sequence \"{}\" hands out no value until setval()", sequence.name));
 }
 
-// `states` has those of the connected sites. One without a counter may have a copy of the origin.
-std::vector<proto::CounterState> list_counter_states(
-    const Sequence& sequence, const std::map<SiteId, proto::CounterState>& states) {
+// `records` has the connected sites. One without a counter may have a copy of the origin.
+std::vector<proto::CounterState> list_counter_states(const SequenceRecords& records) {
   proto::CounterState furthest;
-  for (const auto& [site, state] : states) {
-    if (state.has_origin() && state.origin().move_count() >= furthest.origin().move_count())
-      *furthest.mutable_origin() = state.origin();
-    furthest.set_position(std::max(furthest.position(), state.position()));
+  *furthest.mutable_origin() = records.sequence.origin;
+  for (const SiteId site : records.sites_with_origin) {
+    const proto::SequenceOrigin& origin = records.counters.at(site).origin();
+    if (site == records.sites_with_origin.front() ||
+        origin.move_count() >= furthest.origin().move_count())
+      *furthest.mutable_origin() = origin;
   }
+  for (const auto& [site, state] : records.counters)
+    furthest.set_position(std::max(furthest.position(), state.position()));
   std::vector<proto::CounterState> counters;
-  for (const SiteId site : sequence.get_counter_site_set()) {
-    if (states.contains(site)) {
-      counters.push_back(states.at(site));
+  for (const SiteId site : records.sequence.get_counter_site_set()) {
+    if (records.counters.contains(site)) {
+      counters.push_back(records.counters.at(site));
     } else {
-      counters.emplace_back(furthest).set_position(skip_lost_positions(sequence, site, furthest));
+      counters.emplace_back(furthest).set_position(find_unused_position(records, site, furthest));
     }
   }
   return counters;
@@ -92,23 +95,29 @@ std::vector<proto::CounterState> list_counter_states(
 
 Task<bool> move_counters(SiteStep& step) {
   const SiteSet sites = list_step_sites(step.get_topology(), step.get_topology());
-  std::vector<Sequence> sequences;
+  std::vector<SequenceRecords> sequences;
   SiteOperations reads;
   for (const auto& [id, stored] : step.get_catalog().list_cluster_sequences()) {
     Sequence sequence = resolve_site_count(*stored, step.get_sites().get_founding_site_count());
     if (choose_counter_sites(step, sequence) == sequence.get_counter_site_set()) continue;
-    for (const SiteId site : sites) reads.push_back({site, make_locking_counter_read(sequence)});
-    sequences.push_back(std::move(sequence));
+    const SequenceRecords& records = sequences.emplace_back(SequenceRecords{std::move(sequence)});
+    for (const SiteId site : sites) {
+      reads.push_back({site, make_locking_counter_read(records.sequence)});
+      reads.push_back({site, records.make_skip_scan()});
+    }
     if (sequences.size() == max_moved_sequence_count) break;
   }
   if (sequences.empty()) co_return false;
 
   const OperationResults results = co_await step.run_operations(std::move(reads));
   std::map<std::uint64_t, Table> edited_tables;
-  for (auto result = results.begin(); const Sequence& sequence : sequences) {
-    std::map<SiteId, proto::CounterState> states;
-    for (const SiteId site : sites) states[site] = decode_counter_state(*result++);
-    const std::vector<proto::CounterState> counters = list_counter_states(sequence, states);
+  for (auto result = results.begin(); SequenceRecords & records : sequences) {
+    const Sequence& sequence = records.sequence;
+    for (const SiteId site : sites) {
+      proto::CounterState counter = decode_counter_state(*result++);
+      records.add_site(site, std::move(counter), *result++);
+    }
+    const std::vector<proto::CounterState> counters = list_counter_states(records);
     Sequence moved = sequence;
     moved.counter_key =
         make_sequence_key(step.get_context().get_environment().draw_random_bits(), 0);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "sql/catalog/catalog_history.h"
+#include "sql/catalog/change_validation.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/recovery_keys.h"
 #include "sql/execute/raw_operations.h"
@@ -22,6 +23,7 @@ Task<CatalogChange> read_installed_rows(SiteStep& step, SiteId new_site) {
   reads.push_back({new_site, make_catalog_read_operation()});
   for (const kv::KeyRange& range :
        {get_catalog_range(), get_recovery_range(RecoveryRowKind::report_entry),
+        get_recovery_range(RecoveryRowKind::sequence_skip),
         get_recovery_range(RecoveryRowKind::epoch)}) {
     reads.push_back({home_site, make_scan_operation(range)});
   }
@@ -92,6 +94,7 @@ SiteOperations SiteStep::take_catalog_operations() {
   if (change_.writes.empty()) return operations;
   if (change_.version == 0)
     change_.version = catalog_->make_next_version(context_.get_environment().draw_random_bits());
+  validate_key_spaces(*catalog_, change_);
   add_history_row(*catalog_, change_);
   const proto::Operation operation =
       make_catalog_change_operation(catalog_->get_version(), std::exchange(change_, {}));
