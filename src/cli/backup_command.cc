@@ -99,7 +99,6 @@ std::vector<SiteFileSummary> copy_cut(const ClusterEndpoints& endpoints,
                                           kv::site_call::get_next_backup_id)) {
     if (!id.empty()) backup_id = std::max<std::uint64_t>(backup_id, std::stoull(id));
   }
-  storage::create_durable_directory(directory);
   std::vector<SiteFileSummary> sites(topology.sites.size());
   run_at_sites(topology.get_data_sites(), [&](SiteId site, const std::stop_token& stop_token) {
     sites[site - 1] = copy_site(
@@ -148,11 +147,16 @@ std::vector<SiteFileSummary> copy_cluster(const ClusterEndpoints& endpoints,
 
 void create_backup(const BackupArguments& arguments) {
   const std::filesystem::path directory = arguments.output_directory;
-  if (std::filesystem::exists(directory) && !std::filesystem::is_empty(directory)) {
-    throw std::runtime_error(fmt::format("--output-dir {} is not empty", directory.native()));
-  }
   std::vector<SiteFileSummary> sites;
   try {
+    storage::create_durable_directory(directory);
+    const storage::File lock(directory, O_RDONLY | O_DIRECTORY);
+    if (!lock.try_lock()) {
+      throw_error(error_code::object_in_use, "another backup is being written to \"{}\"",
+                  directory.native());
+    }
+    if (!std::filesystem::is_empty(directory))
+      throw std::runtime_error(fmt::format("--output-dir {} is not empty", directory.native()));
     sites =
         copy_cluster(ClusterEndpoints(arguments.connection.list_connection_strings()), directory);
   } catch (const storage::StorageError& error) {

@@ -56,8 +56,7 @@ void LossFinder::add_entry(const proto::EntryPayload& entry, bool follows_gap) {
   update_position(entry);
   add_relayed_commits(entry);
   if (!has_position_) return;
-  if (std::pair<Term, LogIndex>(heard_position_.term(), heard_position_.applied_index()) <=
-      last_position_) {
+  if (!is_past_loss()) {
     is_complete_ = true;
     return;
   }

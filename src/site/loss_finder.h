@@ -25,6 +25,11 @@ class LossFinder {
   const absl::btree_set<TransactionId>& get_half_applied_ids() const { return half_applied_ids_; }
   // The recovered site was their home, and aborted them without knowing whether they had committed.
   const absl::btree_set<TransactionId>& get_aborted_ids() const { return aborted_ids_; }
+  // True if the last entry was logged after its site had heard of a lost or later entry.
+  bool is_past_loss() const {
+    return std::pair<Term, LogIndex>(heard_position_.term(), heard_position_.applied_index()) >
+           last_position_;
+  }
   // False if entries are missing that may have more.
   bool is_complete() const { return is_complete_; }
 

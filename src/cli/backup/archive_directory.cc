@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <boost/endian/buffers.hpp>
+#include <map>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <ranges>
 #include <string>
@@ -31,6 +33,8 @@ constexpr std::uint64_t max_segment_bytes = std::uint64_t{128} << 20;
 struct Manifest {
   std::uint32_t reader_id;
   std::uint32_t site_count;
+  // The number of each site's newest file, by site. Release 0.4.0 did not record it.
+  std::map<std::string, std::uint64_t> last_files = {};
 };
 
 // An archive of version 1 has none.
@@ -45,10 +49,32 @@ std::optional<Manifest> read_archive_manifest(const fs::path& directory) {
                   manifest.at("format_version").dump(), archive_format_version);
     }
     return Manifest{get_integer_field<std::uint32_t>(manifest, "reader_id", path),
-                    get_integer_field<std::uint32_t>(manifest, "site_count", path)};
+                    get_integer_field<std::uint32_t>(manifest, "site_count", path),
+                    manifest.value("last_files", decltype(Manifest::last_files)())};
   } catch (const nlohmann::json::exception& error) {
     throw_error(error_code::data_corrupted, "\"{}\" is malformed: {}", path.native(), error.what());
   }
+}
+
+void write_archive_manifest(const fs::path& directory, const Manifest& manifest) {
+  const nlohmann::ordered_json json = {{"format_version", archive_format_version},
+                                       {"reader_id", manifest.reader_id},
+                                       {"site_count", manifest.site_count},
+                                       {"last_files", manifest.last_files}};
+  storage::replace_file(directory / archive_manifest_name, json.dump(2) + "\n");
+}
+
+void record_last_file(const fs::path& directory, SiteId site, std::uint64_t segment_number) {
+  static std::mutex mutex;  // Each site has a thread.
+  const std::scoped_lock lock(mutex);
+  std::optional<Manifest> manifest = read_archive_manifest(directory);
+  if (!manifest) return;
+  manifest->last_files[fmt::to_string(site)] = segment_number;
+  write_archive_manifest(directory, *manifest);
+}
+
+std::string format_segment_name(std::uint64_t number) {
+  return fmt::format("{:012}.pages", number);
 }
 
 fs::path get_site_directory(const fs::path& directory, SiteId site) {
@@ -161,10 +187,7 @@ std::uint32_t open_archive_manifest(const fs::path& directory, SiteId founding_s
   std::optional<Manifest> manifest = read_archive_manifest(directory);
   if (!manifest) {
     manifest = {generate_reader_id(), founding_site_count};
-    const nlohmann::ordered_json json = {{"format_version", archive_format_version},
-                                         {"reader_id", manifest->reader_id},
-                                         {"site_count", manifest->site_count}};
-    storage::replace_file(directory / archive_manifest_name, json.dump(2) + "\n");
+    write_archive_manifest(directory, *manifest);
   }
   if (manifest->site_count != founding_site_count) {
     throw_error(error_code::object_not_in_prerequisite_state,
@@ -172,6 +195,22 @@ std::uint32_t open_archive_manifest(const fs::path& directory, SiteId founding_s
                 directory.native(), manifest->site_count, founding_site_count);
   }
   return manifest->reader_id;
+}
+
+void check_archive_end(const fs::path& directory, SiteId site) {
+  std::optional<Manifest> manifest = read_archive_manifest(directory);
+  const std::uint64_t last_number = manifest ? manifest->last_files[fmt::to_string(site)] : 0;
+  const fs::path site_directory = get_site_directory(directory, site);
+  const std::vector<fs::path> segments = list_segments(site_directory);
+  if (last_number <= (segments.empty() ? 0 : std::stoull(segments.back().stem()))) return;
+  Error error(error_code::data_corrupted,
+              fmt::format("the archive's last file of site {}, \"{}\", is missing", site,
+                          (site_directory / format_segment_name(last_number)).native()));
+  error.hint = fmt::format(
+      "Use a complete copy of the archive. To do without the commits in the missing files, remove "
+      "the site from last_files in {}.",
+      archive_manifest_name);
+  throw std::move(error);
 }
 
 void visit_archived_pages(const fs::path& directory, SiteId site, PagePredicate can_start_at,
@@ -223,7 +262,7 @@ void visit_readable_pages(const fs::path& directory, SiteId site,
 }
 
 ArchiveWriter::ArchiveWriter(const fs::path& directory, SiteId site)
-    : site_directory_(get_site_directory(directory, site)) {
+    : site_(site), site_directory_(get_site_directory(directory, site)) {
   storage::create_durable_directory(site_directory_);
   const std::vector<fs::path> segments = list_segments(site_directory_);
   if (segments.empty()) return;
@@ -241,10 +280,11 @@ ArchiveWriter::ArchiveWriter(const fs::path& directory, SiteId site)
 
 void ArchiveWriter::append_page(proto::LogPage& page) {
   if (!segment_.is_open() || offset_ >= max_segment_bytes) {
-    segment_ = storage::File(site_directory_ / fmt::format("{:012}.pages", ++segment_number_),
+    segment_ = storage::File(site_directory_ / format_segment_name(++segment_number_),
                              O_WRONLY | O_CREAT | O_EXCL);
     offset_ = 0;
     storage::sync_directory(site_directory_);
+    record_last_file(site_directory_.parent_path(), site_, segment_number_);
   }
   // The last byte is then not 0, so is_interrupted_write() takes any damage for what it is.
   page.set_format_version(archive_format_version);

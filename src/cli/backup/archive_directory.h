@@ -20,6 +20,9 @@ using PagePredicate = absl::FunctionRef<bool(const proto::LogPage&)>;
 std::uint32_t open_archive_manifest(const std::filesystem::path& directory,
                                     SiteId founding_site_count);
 
+// Throws if the newest files of `site` are missing, so that its archive seems to end earlier.
+void check_archive_end(const std::filesystem::path& directory, SiteId site);
+
 // Visits the pages of `site` in order, until `visitor` returns false. It starts with the newest
 // file whose first page satisfies `can_start_at`, or else with the oldest. A page that an
 // interrupted writer left incomplete is skipped, and any other damage is an error.
@@ -43,6 +46,7 @@ class ArchiveWriter {
   void append_page(proto::LogPage& page);
 
  private:
+  const SiteId site_;
   const std::filesystem::path site_directory_;
   std::optional<proto::LogPosition> position_;
   std::uint64_t segment_number_ = 0;  // Of the last one.

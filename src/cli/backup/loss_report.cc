@@ -127,6 +127,13 @@ class LossReport {
           "--archive has it. Transactions and rows of site {0} are missing.\n",
           site);
     }
+    for (const SiteId site : removed_sites_) {
+      fmt::print(
+          "The list is incomplete: site {0} was removed after the restored state, together with "
+          "its log. Transactions and rows of site {0} are missing. If its rows moved to a restored "
+          "site, they are only in the backup.\n",
+          site);
+    }
   }
 
  private:
@@ -151,6 +158,19 @@ class LossReport {
     }
   }
 
+  // A removal has a step that leaves its site draining or closed, before the one that retires it.
+  void add_removed_sites(const proto::EntryPayload& entry) {
+    for (const proto::Record& record : entry.records()) {
+      const std::optional<kv::Topology> topology = find_written_topology(
+          record.has_prepare() ? record.prepare().writes() : record.commit().writes());
+      if (!topology) continue;
+      const std::scoped_lock lock(mutex_);
+      removed_sites_ =
+          removed_sites_ |
+          (topology->get_sites(kv::SiteState::draining, kv::SiteState::closed) - options_.sites);
+    }
+  }
+
   void find_transactions(SiteId source) {
     std::vector<std::pair<SiteId, site::LossFinder>> finders;
     for (const SiteId site : options_.recovered_sites) {
@@ -160,7 +180,10 @@ class LossReport {
     }
     logs_.visit_entries(source, [&](const LoggedEntry& entry) {
       if (entry.is_lost) return add_archived_losses(source, entry.payload);
-      for (auto& [site, finder] : finders) finder.add_entry(entry.payload, entry.follows_gap);
+      for (auto& [site, finder] : finders) {
+        finder.add_entry(entry.payload, entry.follows_gap);
+        if (finder.is_past_loss()) add_removed_sites(entry.payload);
+      }
     });
     for (const auto& [site, finder] : finders) {
       for (const TransactionId id : finder.get_half_applied_ids()) add_transaction(id, site, true);
@@ -222,6 +245,7 @@ class LossReport {
   std::mutex mutex_;  // For the members below. collect_writes() changes only the values.
   absl::btree_map<TransactionId, LostTransaction> transactions_;
   absl::btree_set<SiteId> incomplete_sites_;
+  SiteSet removed_sites_;  // Since the loss.
 };
 
 }  // namespace

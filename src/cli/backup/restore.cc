@@ -135,6 +135,9 @@ std::optional<RecoveryTarget> RecoveryOptions::find_target(SiteSet sites) const 
     return std::nullopt;
   }
   const WallTime requested_time = parse_recovery_time(time);
+  // For any other time, an archive that ends earlier is an error.
+  for (const SiteId site : requested_time == WallTime::max() ? sites : SiteSet())
+    check_archive_end(*archive_directory, site);
   RecoveryTarget target = find_recovery_target(*archive_directory, sites, requested_time);
   fmt::print("Restoring the state of {}.\n", format_recovery_time(target.time));
   print_discarded_commits(describe_later_commits(target, sites), sites);

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/serialization.h"
+#include "cli/backup/archive_directory.h"
 #include "cli/backup/archive_replay.h"
 #include "cli/common/node_health.h"
 #include "cli/common/parallel.h"
@@ -165,6 +166,7 @@ void RestorePlanner::plan_site(SiteId site) {
   for (const proto::PrepareRecord& prepare : state.prepared())
     prepares[TransactionId{prepare.transaction_id()}] = prepare.writes();
   if (!sources_.archive_directory) return;
+  check_archive_end(*sources_.archive_directory, site);
   // The other sites have resolved their transactions without the entries that a recovery has lost.
   // An archive with such entries ends with them.
   Term last_term = backup.term;

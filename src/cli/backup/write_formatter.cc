@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "cli/changes/schema_description.h"
 #include "kv/column_update.h"
 #include "sql/catalog/keys.h"
 
@@ -20,17 +21,16 @@ WriteFormatter::WriteFormatter(LogFollower follower) {
   catalog_.apply_catalog_writes(rows);
   for (const auto& [id, encoder] : catalog_.get_tables()) {
     const sql::Table& table = encoder->get_table();
-    for (const sql::Index& index : table.indexes) {
-      const bool has_rows = !table.is_internal() && &index == &table.get_primary_key();
-      encoders_.put_value(table, index, has_rows ? encoder.get() : nullptr);
-    }
+    for (const sql::Index& index : table.indexes) encoders_.put_value(table, index, encoder.get());
   }
 }
 
 void WriteFormatter::append_site_writes(std::string& output, SiteId site,
                                         std::string_view writes) const {
   absl::flat_hash_map<std::string_view, std::string_view> updated_rows;
+  kv::KeySpaceSet erased_key_spaces;
   kv::visit_writes(writes, [&](const kv::Write& write) {
+    if (write.kind == kv::WriteKind::erase) erased_key_spaces.insert(kv::get_key_space(write.key));
     if (write.kind == kv::WriteKind::updated_row)
       updated_rows[write.key] = kv::get_updated_row(write);
   });
@@ -46,17 +46,25 @@ void WriteFormatter::append_site_writes(std::string& output, SiteId site,
       ++(sql::is_table_key(write.key) ? obsolete_count : system_count);
       return;
     }
-    if (*found == nullptr) return;
     const TableEncoder& encoder = **found;
-    const sql::Index& key_index = encoder.get_table().get_primary_key();
+    const sql::Table& table = encoder.get_table();
+    const sql::Index& key_index = get_feed_key(table);
+    // A transaction that precedes the declared key has erased no entry of it.
+    const bool is_declared_key_erased =
+        erased_key_spaces.contains(static_cast<std::uint64_t>(key_index.key_space));
+    const sql::Index& shown_index = write.kind == kv::WriteKind::erase && is_declared_key_erased
+                                        ? key_index
+                                        : table.get_primary_key();
+    if (table.is_internal() || sql::KeySpace{kv::get_key_space(write.key)} != shown_index.key_space)
+      return;
     start_change();
     if (write.kind == kv::WriteKind::put)
       return encoder.append_upsert(output, site, key_index, write);
     if (write.kind == kv::WriteKind::erase)
-      return encoder.append_delete(output, site, key_index, write);
+      return encoder.append_delete(output, site, shown_index, write);
     const auto row = updated_rows.find(write.key);
     if (row == updated_rows.end())
-      return encoder.append_keyed_change(output, "update", site, key_index, write.key);
+      return encoder.append_keyed_change(output, "update", site, shown_index, write.key);
     if (!kv::get_changed_columns(write.value).assigned.empty()) {
       return encoder.append_upsert(output, site, key_index,
                                    {kv::WriteKind::put, write.key, row->second});

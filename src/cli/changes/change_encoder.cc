@@ -215,6 +215,17 @@ void ChangeEncoder::check_history(std::string_view writes) {
   }
 }
 
+void ChangeEncoder::check_database() {
+  if (!database_ || database_ == sql::initial_database ||
+      catalog_rows_.contains(sql::make_database_key(*database_)))
+    return;
+  flush_output();
+  throw_error(site::invalid_position,
+              "the database with oid={} does not exist at the feed's position: it was dropped, or "
+              "created after --cursor",
+              sql::get_database_oid(*database_));
+}
+
 void ChangeEncoder::skip_transaction(const CommittedTransaction& transaction) {
   check_history(transaction.sites.front().writes);
   apply_catalog_writes(transaction.sites.front().writes);
@@ -225,6 +236,7 @@ bool ChangeEncoder::start_line(const CommittedTransaction& transaction) {
   // Every site has the same catalog writes.
   const Json schema = apply_catalog_writes(transaction.sites.front().writes);
   if (!schema.is_null()) {
+    check_database();
     for (const Json& change : schema["changes"]) {
       start_change(transaction.stamp);
       output_ += change.dump();

@@ -36,6 +36,8 @@ class ChangeEncoder {
   // The tables were rolled back from catalog version `version`. So start_line() throws Error for a
   // change of a table up to it that has no history row: what the table was before is unknown.
   void require_history_through(std::uint64_t version) { rolled_back_version_ = version; }
+  // Flushes the output and throws Error unless the catalog has the database. start_line() calls it.
+  void check_database();
   const TablesById& get_tables() const { return tables_; }
   std::uint64_t get_catalog_version() const { return catalog_version_; }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdio>
 #include <deque>
+#include <map>
 #include <set>
 #include <system_error>
 
@@ -31,9 +32,10 @@ constexpr Duration idle_cursor_interval = 10s;
 // A consumer stores a cursor some time after it is printed, so the sites keep the log for the
 // cursors of this long.
 constexpr Duration consumer_delay = 1min;
-constexpr Duration release_delay = 10s;  // Likewise, for a site whose removal waits for it.
 constexpr int max_scan_count = 20;
 constexpr Duration progress_interval = 250ms;
+// Counting reports leaves out the time for which a slow consumer blocks the output.
+constexpr std::int64_t consumer_report_count = consumer_delay / progress_interval;
 constexpr Duration stall_report_interval = 30s;
 
 // Thread-safe.
@@ -45,16 +47,6 @@ void write_stdout(std::string_view text) {
 
 SiteSet get_row_sites(const kv::Topology& topology) {
   return topology.get_sites(kv::SiteState::active, kv::SiteState::draining);
-}
-
-// Returns the sites with rows after `writes`, if those change the topology.
-std::optional<SiteSet> find_written_sites(std::string_view writes) {
-  std::optional<SiteSet> sites;
-  kv::visit_writes(writes, [&](const kv::Write& write) {
-    if (write.key == kv::topology_key)
-      sites = get_row_sites(kv::decode_topology(kv::parse_topology(write.value)));
-  });
-  return sites;
 }
 
 bool has_prepare(const proto::LogPage& page, TransactionId id) {
@@ -104,6 +96,11 @@ class ChangeFeed {
 
   void resume_at_cursor(const std::string& text) {
     const proto::ChangeCursor cursor = parse_cursor(text, topology_);
+    if (cursor.database_oid() != 0 && cursor.database_oid() != database_oid_) {
+      throw_error(site::invalid_position,
+                  "--cursor is of the database with oid={}, but the connection's has oid={}",
+                  cursor.database_oid(), database_oid_);
+    }
     if (cursor.reader_id() != 0) reader_id_ = cursor.reader_id();
     seek_cursor(cursor);
     sql::RowsByKey rows = fetch_rows(sql::get_catalog_range(), 0);
@@ -123,6 +120,7 @@ class ChangeFeed {
     if (!rollback.is_complete()) read_logged_history(cursor, rollback);
     rollback.restore_rows(rows);
     apply_catalog_rows(kv::WriteKind::put, rows);
+    encoder_.check_database();
     encoder_.require_history_through(current_version);
     if (!sql::has_complete_history(history_rows, version, current_version)) {
       check_missed_changes(current_version);
@@ -136,6 +134,7 @@ class ChangeFeed {
       std::optional<sql::RowsByKey> rows;
       while (!rows) rows = try_start();
       const nlohmann::ordered_json schema = apply_catalog_rows(kv::WriteKind::put, *rows);
+      encoder_.check_database();
       if (!has_initial_scan) break;
       print_scan_schema(schema);
       try {
@@ -155,7 +154,7 @@ class ChangeFeed {
     // An earlier process may have finished with such a site, and not told it.
     for (const SiteId site :
          topology_.get_sites(kv::SiteState::closed, kv::SiteState::closed) - merger_->get_sites()) {
-      if (site <= merger_->get_max_site()) fetcher_->release_site(site, release_delay);
+      if (site <= merger_->get_max_site()) release_countdowns_[site] = consumer_report_count;
     }
     print_cursor();
     for (TimePoint print_time = net::read_clock();; read_needed_page()) {
@@ -163,7 +162,7 @@ class ChangeFeed {
       while (const std::optional<CommittedTransaction> transaction = merger_->take_transaction()) {
         const bool has_line = encoder_.start_line(*transaction);
         // An earlier cursor needs the log of a site that is about to retire.
-        if (!follow_sites(*transaction, /*releases_logs=*/true) && !has_line) continue;
+        if (!follow_sites(*transaction) && !has_line) continue;
         print_cursor();
         print_time = now;
       }
@@ -187,6 +186,7 @@ class ChangeFeed {
   void seek_cursor(const proto::ChangeCursor& cursor) {
     merger_.emplace(cursor);
     std::ranges::fill(sites_, Site());
+    release_countdowns_.clear();
     for (const SiteId site : merger_->get_sites() - topology_.get_data_sites()) {
       throw_error(site::invalid_position, "--cursor needs the log of site {}, which is retired",
                   site);
@@ -206,9 +206,10 @@ class ChangeFeed {
   }
 
   // Call it for each transaction that is taken. Returns true if that has changed the sites.
-  bool follow_sites(const CommittedTransaction& transaction, bool releases_logs) {
+  bool follow_sites(const CommittedTransaction& transaction) {
     const SiteSet previous = merger_->get_sites();
-    const SiteSet sites = find_written_sites(transaction.sites.front().writes).value_or(previous);
+    const auto topology = find_written_topology(transaction.sites.front().writes);
+    const SiteSet sites = topology ? get_row_sites(*topology) : previous;
     for (const SiteId site : sites - previous) {
       const proto::LogPosition position = find_prepare_position(site, transaction.stamp.id);
       merger_->add_site(site, position);
@@ -216,7 +217,8 @@ class ChangeFeed {
     }
     for (const SiteId site : previous - sites) {
       merger_->remove_site(site);
-      fetcher_->release_site(site, releases_logs ? release_delay : Duration(24h));
+      fetcher_->pause_site(site);
+      release_countdowns_[site] = consumer_report_count;
     }
     encoder_.set_copy_site(sites.get_min());
     return sites != previous;
@@ -252,7 +254,7 @@ class ChangeFeed {
         end_timestamp = commits.get_max_timestamp();
       while (const std::optional<CommittedTransaction> transaction = merger_->take_transaction()) {
         encoder.skip_transaction(*transaction);
-        follow_sites(*transaction, /*releases_logs=*/false);
+        follow_sites(*transaction);
         if (encoder.get_catalog_version() == current_version ||
             !merger_->get_sites().contains(catalog_site))
           return;
@@ -318,7 +320,7 @@ class ChangeFeed {
     while (!rollback.is_complete()) {
       if (const std::optional<CommittedTransaction> transaction = merger_->take_transaction()) {
         rollback.add_logged_writes(transaction->sites.front().writes);
-        follow_sites(*transaction, /*releases_logs=*/false);
+        follow_sites(*transaction);
       } else {
         read_needed_page();
       }
@@ -361,9 +363,23 @@ class ChangeFeed {
                 to_integer(id), get_home_site(id));
   }
 
+  // A call to a removed site fails with invalid_parameter_value.
+  auto take_page(absl::FunctionRef<bool(SiteId)> is_needed) {
+    try {
+      return fetcher_->take_page(is_needed, progress_interval);
+    } catch (const Error& error) {
+      if (error.code != error_code::invalid_parameter_value) throw;
+      const SiteId site =
+          (merger_->get_sites() - endpoints_.fetch_topology().get_sites()).get_min();
+      if (site == 0) throw;
+      throw_error(site::invalid_position, "site {} was removed before the feed had read its log",
+                  site);
+    }
+  }
+
   // Returns false if no page arrives soon.
   bool read_page(absl::FunctionRef<bool(SiteId)> is_needed) {
-    const auto fetched = fetcher_->take_page(is_needed, progress_interval);
+    const auto fetched = take_page(is_needed);
     if (!fetched) return false;
     const auto& [site, page] = *fetched;
     const SiteCommits& commits = merger_->get_site(site);
@@ -398,6 +414,9 @@ class ChangeFeed {
 
   void report_progress() {
     progress_time_ = net::read_clock();
+    for (auto& [site, report_count] : release_countdowns_) {
+      if (--report_count == 0) fetcher_->release_site(site);
+    }
     for (const SiteId site_id : merger_->get_sites()) {
       Site& site = sites_[site_id - 1];
       for (; !site.closed_times.empty() &&
@@ -405,9 +424,8 @@ class ChangeFeed {
            site.closed_times.pop_front()) {
         site.processed_time_us = site.closed_times.front().second;
       }
-      // Counting reports leaves out the time for which a slow consumer blocks the output.
       site.resume_indexes.emplace_back(merger_->get_site(site_id).get_resume_position().index());
-      if (std::ssize(site.resume_indexes) > consumer_delay / progress_interval) {
+      if (std::ssize(site.resume_indexes) > consumer_report_count) {
         site.resume_indexes.pop_front();
       }
       fetcher_->set_progress(
@@ -419,6 +437,7 @@ class ChangeFeed {
     merger_->update_cursor(cursor_);
     cursor_.set_reader_id(reader_id_);
     cursor_.set_catalog_version(encoder_.get_catalog_version());
+    cursor_.set_database_oid(database_oid_);
     cursor_.set_format_version(cursor_format_version);
     encoder_.finish_line(absl::WebSafeBase64Escape(serialize_message(cursor_)));
   }
@@ -428,8 +447,11 @@ class ChangeFeed {
   std::uint32_t reader_id_ = generate_reader_id();
   const FollowerFactory create_follower_;
   std::vector<Site> sites_;
+  // For each closed site: the progress reports until no recent cursor needs its log.
+  std::map<SiteId, std::int64_t> release_countdowns_;
   std::optional<TransactionMerger> merger_;
-  ChangeEncoder encoder_{write_stdout, sql::get_database_id(endpoints_.fetch_database_oid())};
+  const std::uint32_t database_oid_ = endpoints_.fetch_database_oid();
+  ChangeEncoder encoder_{write_stdout, sql::get_database_id(database_oid_)};
   proto::ChangeCursor cursor_;  // Reused for each line.
   LogicalTime held_timestamp_;  // That of the start, until the tables have been read at it.
   std::set<std::string> failed_table_names_;  // Those at which an initial scan has failed.

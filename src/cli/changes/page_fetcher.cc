@@ -15,14 +15,19 @@ void PageFetcher::add_site(SiteId site, const proto::LogPosition& position) {
   start_thread(site, {.position = position, .progress = {position.index()}});
 }
 
-void PageFetcher::release_site(SiteId site, Duration delay) {
+void PageFetcher::pause_site(SiteId site) {
+  const std::lock_guard lock(mutex_);
+  sites_.at(site).mode = SiteMode::paused;
+}
+
+void PageFetcher::release_site(SiteId site) {
   std::unique_lock lock(mutex_);
   if (sites_.contains(site)) {
-    sites_.at(site).release_time = net::read_clock() + delay;
+    sites_.at(site).mode = SiteMode::released;
     return;
   }
   lock.unlock();
-  start_thread(site, {.release_time = net::read_clock() + delay});
+  start_thread(site, {.mode = SiteMode::released});
 }
 
 void PageFetcher::start_thread(SiteId site_id, Site site) {
@@ -33,7 +38,7 @@ void PageFetcher::start_thread(SiteId site_id, Site site) {
       fetch_pages(create_follower_(site_id, stop_token), state, stop_token);
     } catch (...) {
       const std::lock_guard failure_lock(mutex_);
-      if (!failure_ && !state.release_time) failure_ = std::current_exception();
+      if (!failure_ && state.mode == SiteMode::reading) failure_ = std::current_exception();
       has_changed_.notify_all();
     }
   });
@@ -47,18 +52,15 @@ void PageFetcher::fetch_pages(LogFollower follower, Site& site, const std::stop_
   for (TimePoint poll_time; !stop_token.stop_requested();) {
     std::this_thread::sleep_until(poll_time);
     std::unique_lock lock(mutex_);
-    const bool has_room = has_changed_.wait_for(lock, stop_token, heartbeat_interval,
-                                                [&] { return site.pages.size() < max_page_count; });
+    const bool has_room = has_changed_.wait_for(lock, stop_token, heartbeat_interval, [&] {
+      return site.mode == SiteMode::reading && site.pages.size() < max_page_count;
+    });
     const proto::LogPosition position = site.position;
     const ReaderProgress progress = site.progress;
-    const std::optional<TimePoint> release_time = site.release_time;
+    const bool is_released = site.mode == SiteMode::released;
     lock.unlock();
     if (stop_token.stop_requested()) return;
-    if (release_time && net::read_clock() >= *release_time) return follower.release_log(stop_token);
-    if (release_time) {
-      poll_time = net::read_clock() + poll_interval;
-      continue;
-    }
+    if (is_released) return follower.release_log(stop_token);
     if (!has_room) {
       follower.send_heartbeat(position, progress);
       continue;
@@ -85,7 +87,7 @@ std::optional<std::pair<SiteId, proto::LogPage>> PageFetcher::take_page(
       auto& [id, site] = next != sites_.end() ? *next : *sites_.begin();
       last_taken_site_ = id;
       std::deque<proto::LogPage>& pages = site.pages;
-      if (pages.empty() || site.release_time || !is_needed(id)) continue;
+      if (pages.empty() || site.mode != SiteMode::reading || !is_needed(id)) continue;
       result.emplace(id, std::move(pages.front()));
       pages.pop_front();
       has_changed_.notify_all();

@@ -30,8 +30,10 @@ class PageFetcher {
   ~PageFetcher();
 
   void add_site(SiteId site, const proto::LogPosition& position);
-  // Stops reading the closed `site`. After `delay`, it lets that site retire.
-  void release_site(SiteId site, Duration delay);
+  // Stops reading the closed `site`, which keeps its log.
+  void pause_site(SiteId site);
+  // Lets the closed `site` retire. It need not have been added.
+  void release_site(SiteId site);
 
   // Returns the next page of any site that `is_needed`, or nullopt after `timeout`. Rethrows the
   // exception of a thread.
@@ -42,11 +44,13 @@ class PageFetcher {
   void set_progress(SiteId site, const ReaderProgress& progress);
 
  private:
+  enum class SiteMode { reading, paused, released };
+
   struct Site {
     proto::LogPosition position;  // After `pages`.
     std::deque<proto::LogPage> pages;
     ReaderProgress progress;
-    std::optional<TimePoint> release_time;
+    SiteMode mode = SiteMode::reading;
   };
 
   void start_thread(SiteId site_id, Site site);

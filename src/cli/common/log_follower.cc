@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/serialization.h"
 #include "kv/site_calls.h"
+#include "kv/write_batch.h"
 #include "net/event_loop.h"
 #include "node/threads.h"
 #include "site/log_page.h"
@@ -145,6 +146,15 @@ LogicalTime find_commit_timestamp(const proto::LogPage& page, TransactionId id) 
     }
   }
   return 0;
+}
+
+std::optional<kv::Topology> find_written_topology(std::string_view writes) {
+  std::optional<kv::Topology> topology;
+  kv::visit_writes(writes, [&](const kv::Write& write) {
+    if (write.kind == kv::WriteKind::put && write.key == kv::topology_key)
+      topology = kv::decode_topology(kv::parse_topology(write.value));
+  });
+  return topology;
 }
 
 std::uint32_t generate_reader_id() { return static_cast<std::uint32_t>(node::generate_seed()) | 1; }

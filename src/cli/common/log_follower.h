@@ -52,6 +52,9 @@ proto::LogPosition make_end_position(const proto::LogPage& page);
 std::int64_t find_end_time_us(const proto::LogPage& page);
 // Returns 0 unless `page` has the commit record of `id`.
 LogicalTime find_commit_timestamp(const proto::LogPage& page, TransactionId id);
+// Returns the topology that the write batch `writes` stores, if any.
+std::optional<kv::Topology> find_written_topology(std::string_view writes);
+
 std::uint32_t generate_reader_id();
 
 }  // namespace interlock::cli

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from fault_support import run_process
 from local_cluster import EXECUTABLE, wait_until
 from support import RETRYABLE_ERRORS
 
@@ -140,3 +141,13 @@ def test_damaged_backup_is_refused(start_cluster, tmp_path):
         with pytest.raises(RuntimeError, match=message):
             restore_backup(restored, directory)
         assert not list(restored.directory.iterdir())
+
+
+def test_second_backup_into_one_directory_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    cluster.run_command("kill", site=2)
+    command = [EXECUTABLE, "backup", "--data-dir", cluster.directory, "--output-dir", tmp_path]
+    with run_process(command, stderr=subprocess.PIPE, text=True) as first:
+        assert "Waiting for site 2" in first.stderr.readline()
+        second = subprocess.run(command, capture_output=True, text=True)
+    assert second.returncode == 1 and "another backup is being written" in second.stderr

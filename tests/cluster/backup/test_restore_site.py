@@ -503,3 +503,48 @@ def test_site_is_restored_onto_the_nodes_that_it_moved_to(start_cluster, tmp_pat
     with cluster.connect(1, 2) as connection:
         rows = connection.execute("SELECT booking_id FROM legs ORDER BY 1").fetchall()
     assert rows == ([(1,), (2,)] if has_archive else [(2,)])
+
+
+@pytest.mark.parametrize("is_key_added_first", [True, False])
+def test_listed_changes_have_a_primary_key_that_was_added_later(start_cluster, tmp_path,
+                                                                is_key_added_first):
+    cluster = start_cluster(2)
+    cluster.execute("""
+        CREATE TABLE accounts (site int, id int, balance int) WITH (site_column = 'site');
+        INSERT INTO accounts SELECT site, id, 9 FROM generate_series(1, 2) site,
+                                                     generate_series(1, 2) id""")
+    statements = ["UPDATE accounts SET balance = balance - 1 WHERE id = 1; "
+                  "DELETE FROM accounts WHERE id = 2"]
+    add_key = "ALTER TABLE accounts ADD PRIMARY KEY (site, id)"
+    cluster.execute(add_key) if is_key_added_first else statements.append(add_key)
+    create_backup(cluster, tmp_path)
+    for statement in statements:
+        cluster.execute(statement)
+    destroy_site(cluster, 2)
+    keys = {change["operation"] == "delete": list(change["key"].items())[1]
+            for line in parse_report(restore_sites(cluster, tmp_path, [2], has_archive=False))
+            for change in line["applied"] if "key" in change}
+    assert keys[False] == ("id", "1")
+    assert keys[True] == ("id", "2") if is_key_added_first else keys[True][0] == "row_id"
+
+
+def test_archive_without_its_last_file_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    create_tables(cluster)
+    for booking_id in (1, 2):  # Each run of the archiver starts a file.
+        with run_archive(cluster, tmp_path):
+            if booking_id == 1:
+                create_backup(cluster, tmp_path)
+            cluster.execute(make_booking(booking_id, [2]))
+            wait_for_archive(cluster)
+    max((tmp_path / "archive" / "site2").iterdir()).unlink()
+    destroy_site(cluster, 2)
+    with pytest.raises(RuntimeError, match="last file of site 2.*000000000002.pages"):
+        restore_cluster(start_cluster, tmp_path, "latest")
+    with pytest.raises(RuntimeError, match="last file of site 2(.|\n)*last_files"):
+        restore_sites(cluster, tmp_path, [2])
+
+    path = tmp_path / "archive" / "archive.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"last_files": {}}))
+    restore_sites(cluster, tmp_path, [2])
+    assert fetch_rows(cluster, "SELECT booking_id FROM legs") == [(1,)]

@@ -27,8 +27,8 @@ def destroy_sites(cluster, *sites):
 
 def restore_sites(cluster, directory, *sites):
     destroy_sites(cluster, *sites)
-    cluster.run_command("restore-site", *(f"--site={site}" for site in sites), "--backup",
-                        directory / "backup")
+    return cluster.run_command("restore-site", *(f"--site={site}" for site in sites), "--backup",
+                               directory / "backup")
 
 
 def read_ids(cluster, table):
@@ -191,3 +191,32 @@ def test_site_is_restored_in_a_cluster_whose_source_had_a_later_epoch(start_clus
                   tmp_path / "later" / "backup")
     assert read_ids(cluster, "wagons") == [10, 20]
     wait_until(lambda: try_statement(cluster.connect(1), "CREATE TABLE later ()") == SUCCESS)
+
+
+@pytest.mark.parametrize("restore_count", [1, 2])
+def test_forced_removal_skips_the_values_of_a_restored_site(start_cluster, tmp_path, restore_count):
+    cluster = start_cluster(2)
+    cluster.execute("CREATE SEQUENCE numbers")
+    create_backup(cluster, tmp_path)
+    take_values = "SELECT nextval('numbers') FROM generate_series(1, 1000)"
+    values = []
+    for _ in range(restore_count):
+        restore_sites(cluster, tmp_path, 2)
+        values += cluster.execute(take_values, site=2)
+    cluster.run_command("kill", site=2)
+    cluster.remove_site(2, "--force")
+    assert min(cluster.execute(take_values)) > max(values)
+
+
+@pytest.mark.parametrize("is_forced", [False, True])
+def test_list_of_losses_names_a_site_that_was_removed_since(start_cluster, tmp_path, is_forced):
+    cluster = start_cluster(3)
+    cluster.execute(CREATE_WAGONS)
+    create_backup(cluster, tmp_path)
+    cluster.execute("UPDATE wagons SET code = code + 7 WHERE site IN (2, 3)", site=2)
+    if is_forced:
+        cluster.run_command("kill", site=3)
+    cluster.remove_site(3, *(["--force"] if is_forced else ["--move-to", 1]))
+    assert "incomplete: site 3 was removed" in restore_sites(cluster, tmp_path, 2)
+    create_backup(cluster, tmp_path / "later")
+    assert "incomplete" not in restore_sites(cluster, tmp_path / "later", 2)
