@@ -43,8 +43,9 @@ void add_import_command(CLI::App& application) {
   command->add_option("--jobs", options.job_count, "Parallel connections")
       ->capture_default_str()
       ->check(CLI::Range(1, 256));
-  command->add_option("--chunk-rows", options.chunk_row_count, "Rows in each transaction")
-      ->capture_default_str()
+  command
+      ->add_option("--chunk-rows", options.chunk_row_count,
+                   "Rows in each transaction. Default: 10000, or 1000 for a table with a trigger")
       ->check(CLI::Range(1, 100'000));
   command->add_option("--skip-column", options.skipped_column_names, "A header to leave out")
       ->allow_extra_args(false);

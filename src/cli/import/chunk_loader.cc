@@ -9,6 +9,9 @@
 namespace interlock::cli {
 namespace {
 
+// Such an attempt has nearly reached the deadline of a transaction.
+constexpr Duration min_reported_attempt_duration = 20s;
+
 bool is_data_error(const Error& error) {
   return is_value_error(error) || error.code.starts_with("23");
 }
@@ -62,6 +65,7 @@ void ChunkLoader::load_chunk(Chunk chunk) {
       source_.converter.hash_conversion(source_.text, chunk.position, chunk.row_count);
   const auto deadline = std::chrono::steady_clock::now() + retry_timeout;
   for (;; std::this_thread::sleep_for(retry_interval)) {
+    const auto start_time = std::chrono::steady_clock::now();
     try {
       return commit_chunk(chunk, data);
     } catch (const Error& error) {
@@ -70,7 +74,15 @@ void ChunkLoader::load_chunk(Chunk chunk) {
         ++connection_index_;
       }
       const bool is_transient = error.is_retryable() || is_connection_error(error);
-      if (!is_transient || std::chrono::steady_clock::now() > deadline) throw;
+      const auto now = std::chrono::steady_clock::now();
+      if (error.is_retryable() && now - start_time > min_reported_attempt_duration) {
+        fmt::print(
+            stderr,
+            "The {} rows from line {} failed after {} s: {}. If that repeats, run the import "
+            "again with a lower --chunk-rows.\n",
+            chunk.row_count, chunk.position.line, (now - start_time) / 1s, error.message);
+      }
+      if (!is_transient || now > deadline) throw;
     }
   }
 }

@@ -55,6 +55,16 @@ bool references_itself(SqlConnection& connection, const std::string& quoted_tabl
               .empty();
 }
 
+// A row's trigger may run many statements, and a large transaction makes a round trip for each. The
+// choice must be the same for concurrent imports of one file, which recognize only equal chunks.
+std::size_t choose_chunk_row_count(SqlConnection& connection,
+                                   const std::string& quoted_table_name) {
+  const SqlConnection::Rows triggers = connection.execute(
+      "SELECT 1 FROM pg_trigger WHERE tgrelid = to_regclass($1) AND NOT tgisinternal",
+      std::array{quoted_table_name});
+  return triggers.empty() ? 10'000 : 1000;
+}
+
 void check_conversion(const ImportSource& source, const Chunk& imported) {
   if (!imported.conversion_hash ||
       imported.conversion_hash ==
@@ -195,7 +205,8 @@ ImportPlan plan_import(const std::filesystem::path& path, const InputFile& file,
       retry_aborts([&] { return read_imported_chunks(connection, source, options.is_restarted); });
   std::vector<Chunk> chunks =
       plan_chunks(source.converter.make_reader(source.text, layout.first_record), imported_chunks,
-                  options.chunk_row_count, std::bind_front(check_conversion, std::cref(source)));
+                  options.chunk_row_count.value_or(choose_chunk_row_count(connection, quoted_name)),
+                  std::bind_front(check_conversion, std::cref(source)));
   ImportOptions load_options = options;
   // A chunk may then refer to the rows of any earlier one.
   if (references_itself(connection, quoted_name)) load_options.job_count = 1;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,8 +16,8 @@ struct ImportOptions {
   std::string encoding = "UTF-8";
   SpellingOptions spelling;
   unsigned job_count = 32;
-  std::size_t chunk_row_count = 10'000;
-  bool is_restarted = false;  // Forget which rows of the file were imported.
+  std::optional<std::size_t> chunk_row_count;  // By default it depends on the table.
+  bool is_restarted = false;                   // Forget which rows of the file were imported.
 };
 
 struct ImportResult {
