@@ -141,7 +141,13 @@ void restore_local_sites(const SiteRestoreArguments& arguments) {
        std::this_thread::sleep_for(node_poll_interval)) {
     check_nodes();
     const std::vector<NodeHealth> nodes = fetch_health(config, addresses);
-    if (std::ranges::all_of(nodes, &NodeHealth::is_serving)) break;
+    // A draining site serves no client. The list of losses waits for the end of its recovery.
+    const auto is_ready = [&](const NodeHealth& node) {
+      return node.is_serving ||
+             (node.is_reachable() && node.problem.empty() && node.recovery.empty() &&
+              config.topology.get_site(node.address.site).state == kv::SiteState::draining);
+    };
+    if (std::ranges::all_of(nodes, is_ready)) break;
     for (const NodeHealth& health : nodes) {
       if (!health.problem.empty()) throw std::runtime_error(health.problem);
       if (health.recovery.empty() || net::read_clock() < report_time) continue;

@@ -4,6 +4,8 @@
 #include <bit>
 #include <utility>
 
+#include "kv/lost_site_fence.h"
+
 namespace interlock::site {
 namespace {
 
@@ -28,10 +30,8 @@ void InDoubtResolver::set_sites(SiteSet sites, SiteSet removed_sites) {
 
 bool InDoubtResolver::is_orphaned(TransactionId id) const {
   const SiteId site = get_home_site(id);
-  const auto& positions = resources_.state.get_lineage().sites();
   return removed_sites_.contains(site) ||
-         (std::cmp_less_equal(site.get_value(), positions.size()) &&
-          positions[static_cast<int>(site - 1)].leader_nonce() == lost_site_nonce);
+         kv::get_fenced_lost_sites(resources_.state.get_lineage()).contains(site);
 }
 
 std::vector<TransactionId> InDoubtResolver::list_orphaned_ids(SiteSet fenced_sites) const {
@@ -205,6 +205,9 @@ void InDoubtResolver::sweep_timeouts() {
   next_send_time_ = context_.now + (is_resolved_ ? settlement_interval : txn::probe_interval);
   // Until the resolution, a commit that this site does not deliver may be one that it has lost.
   if (is_resolved_) return send_settlements();
+  // A transaction in doubt can block the removal of such a site, which never answers.
+  for (const SiteId site : kv::get_fenced_lost_sites(resources_.state.get_lineage()))
+    receive_commits(site, {});
   for (txn::SiteMask sites = unanswered_sites_; sites != 0; sites &= sites - 1) {
     proto::SiteMessage& message = context_.outbox.get_message(std::countr_zero(sites));
     message.mutable_recovery()->set_requests_commits(true);

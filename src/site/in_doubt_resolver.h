@@ -16,9 +16,6 @@
 
 namespace interlock::site {
 
-// Marks the fence of a site that is being removed by force. The nonce of a leader is odd.
-inline constexpr std::uint64_t lost_site_nonce = 2;
-
 // Decides the transactions of a site that has lost the end of its log. The absence of a commit
 // record then proves nothing, because a participant may have the decision. So that site aborts
 // none of its earlier transactions until every other site has listed the commits that it knows.
@@ -52,7 +49,7 @@ class InDoubtResolver {
 
   // `sites` may have decisions of this site. Call it before start_term(), and when they change.
   void set_sites(SiteSet sites, SiteSet removed_sites);
-  // True if the home site of `id` is removed, or has a logged fence with lost_site_nonce.
+  // True if the home site of `id` is removed, or has a logged fence with kv::lost_site_nonce.
   bool is_orphaned(TransactionId id) const;
   // These are for the transactions whose home site is removed or fenced; see kv/site_calls.h. No
   // message decides one, so a commit that no remaining site has logged can never appear.

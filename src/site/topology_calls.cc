@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/serialization.h"
+#include "kv/lost_site_fence.h"
 #include "kv/site_calls.h"
 #include "kv/text_table.h"
 
@@ -20,6 +21,10 @@ namespace {
 using Callback = SiteCallHandler::Callback;
 
 constexpr std::uint64_t lost_site_term_gap = 16384;  // For the terms that no site has heard.
+// A gateway names the timestamp of a read within 1 s, and its leader and this one each pass that on
+// within 0.5 s.
+constexpr Duration hold_notice_delay = 3s;
+constexpr Duration read_silence_timeout = 8s;  // It covers a failover at the site of a reader.
 
 template <typename... Values>
 proto::TextTable make_row_table(const Values&... values) {
@@ -39,12 +44,12 @@ bool fence_lost_site(const SiteCallHandler& handler, SiteId site) {
   if (site == handler.context.site || std::cmp_greater(site.get_value(), positions.size()))
     return false;
   const proto::SitePosition& logged = positions[static_cast<int>(site - 1)];
-  if (logged.leader_nonce() == lost_site_nonce) return true;
+  if (logged.leader_nonce() == kv::lost_site_nonce) return true;
   proto::SitePosition fence;
   fence.set_site_id(logged.site_id());
   fence.set_restore_term(std::max(logged.term(), logged.restore_term()) + lost_site_term_gap);
   fence.set_term(fence.restore_term() - 1);
-  fence.set_leader_nonce(lost_site_nonce);
+  fence.set_leader_nonce(kv::lost_site_nonce);
   return !handler.lineage_guard.fence_site(site, fence);
 }
 
@@ -119,6 +124,14 @@ std::string describe_site_wait(const SiteCallHandler& handler) {
   if (handler.resolver.has_undelivered_commits()) return "the acknowledgements of its commits";
   if (handler.participant.get_prepared_count() != 0)
     return "the decisions of its prepared transactions";
+  // The last write has closed the site, so only an earlier snapshot can have rows here.
+  if (context.outdated_read_time &&
+      context.now < *context.outdated_read_time + read_silence_timeout)
+    return "the end of the long reads that began before it closed";
+  if (context.read_clock() <
+          handler.state.get_versions().get_max_timestamp() + hold_notice_delay.count() ||
+      context.now < context.term_start_time + hold_notice_delay)
+    return "the other sites to report their long reads";
   for (const proto::LogReader& reader : handler.exporter.get_readers().readers()) {
     if (!reader.retains_log()) continue;
     return fmt::format(

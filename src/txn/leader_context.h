@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -54,7 +55,9 @@ struct LeaderContext {
   std::vector<LogicalTime> vote_times;  // As in proto::ReadPosition.
   SiteCatalogVersion catalog;
   const TimePoint term_start_time = now;
-  bool may_have_lost_leases = false;                         // As in kv::LeaderTime.
+  bool may_have_lost_leases = false;  // As in kv::LeaderTime.
+  // When any site last named a read whose timestamp precedes this site's last write.
+  std::optional<TimePoint> outdated_read_time;
   MemoryBudget waiting_result_memory{std::size_t{1} << 30};  // See WaitingResults.
 
   bool is_recovering() const { return get_recovery_status().state != kv::RecoveryState::complete; }

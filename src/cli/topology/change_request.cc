@@ -118,7 +118,7 @@ ChangeRequest request_site_removal(SiteId site, std::optional<SiteId> target) {
 }
 
 ChangeRequest request_site_abandonment(SiteId site) {
-  return {"SELECT interlock_abandon_site($1, $2)",
+  return {"SELECT pg_catalog.interlock_abandon_site($1, $2)",
           {std::to_string(site)},
           [=](const kv::Topology& topology) { return kv::abandon_site(topology, site); },
           [=](const kv::Topology& topology) {

@@ -234,8 +234,8 @@ void TopologyClient::run_with_retries(Duration timeout, const std::function<void
 
 void TopologyClient::fetch_topology() {
   std::string row;
-  absl::Base64Unescape(get_connection().execute("SELECT interlock_topology_row()").at(0).at(0),
-                       &row);
+  absl::Base64Unescape(
+      get_connection().execute("SELECT pg_catalog.interlock_topology_row()").at(0).at(0), &row);
   const kv::Topology topology = kv::decode_topology(kv::parse_topology(row));
   if (topology.epoch > config_.topology.epoch) save_topology(topology);
   if (const SiteId site = config_.topology.find_changing_site(); site != 0) changed_site_ = site;

@@ -120,6 +120,12 @@ Task<const Index*> IndexBuild::load_state(JobSteps& steps) {
   } else if (!parse_message(steps.get_progress(), job_)) {
     throw_malformed_encoding();
   }
+  // A site that was removed by force has no rows to index.
+  for (const SiteId site : SiteSet::from_count(max_site_count) -
+                               context_.get_site_map(catalog_).get_table_sites(*table_)) {
+    erase_site_items(*job_.mutable_spans(), site);
+    erase_site_items(*job_.mutable_markers(), site);
+  }
   context_.estimate_row_count(*table_);  // The sites answer during the first step.
   co_return &table_->indexes[find_index_position(*table_, key_space_)];
 }

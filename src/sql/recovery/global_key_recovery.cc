@@ -58,4 +58,13 @@ void invalidate_failed_key(RecoveryStep& step, const Error& error) {
   step.finish_object(get_entry_table_id(*key->index));
 }
 
+bool invalidate_next_key(RecoveryStep& step) {
+  const std::optional<GlobalKey> key =
+      find_next_global_key(step.get_catalog(), step.get_cursor().object_id());
+  if (!key) return true;
+  set_key_state(step, *key, IndexState::invalid);
+  step.finish_object(get_entry_table_id(*key->index));
+  return false;
+}
+
 }  // namespace interlock::sql

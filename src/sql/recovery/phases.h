@@ -36,6 +36,8 @@ Task<bool> recover_replicas(RecoveryStep& step, bool reads_sites_in_turn);
 Task<bool> recover_global_keys(RecoveryStep& step, std::uint32_t key_count);
 // Takes the place of a call of recover_global_keys() that fails with `error` at any page size.
 void invalidate_failed_key(RecoveryStep& step, const Error& error);
+// Takes the place of the phase while a lost site awaits its removal, which rebuilds every key.
+bool invalidate_next_key(RecoveryStep& step);
 
 // A counter of a recovering site may be behind values that it has handed out, and no site knows by
 // how much. This repeats a setval() that it has lost, and advances it by millions of values beyond

@@ -14,10 +14,10 @@
 
 #include "kv/topology.h"
 #include "sql/catalog/recovery_keys.h"
-#include "sql/ddl/index_build.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/jobs/job_store.h"
 #include "sql/recovery/foreign_key_check.h"
+#include "sql/recovery/missing_jobs.h"
 #include "sql/recovery/phases.h"
 #include "sql/recovery/recovery_start.h"
 
@@ -58,16 +58,12 @@ Task<bool> have_different_catalogs(JobContext& context, SiteSet sites) {
   co_return are_different(site_rows);
 }
 
-// A site may have lost the job of an unfinished index, and install_newest_catalog() may need one.
-Task<> start_missing_index_builds(RecoveryStep& step) {
-  for (const auto& table : step.get_catalog().list_cluster_tables()) {
-    for (const Index& index : table->indexes) {
-      if (index.state != IndexState::building) continue;
-      const std::optional<JobDefinition> build =
-          co_await find_missing_index_build(step.get_context(), *table, index.key_space);
-      if (build) co_await create_job_if_absent(step.get_context(), *build);
-    }
-  }
+bool depends_on_sites(const Progress& progress, SiteSet sites) {
+  return std::ranges::any_of(progress.source_sites(),
+                             [&](SiteId site) { return sites.contains(site); }) ||
+         std::ranges::any_of(progress.recovering_sites(),
+                             [&](const auto& site) { return sites.contains(site.site()); }) ||
+         sites.contains(progress.cursor().site());
 }
 
 class RecoveryJob final : public Job {
@@ -126,16 +122,16 @@ class RecoveryJob final : public Job {
     for (bool is_first_step = true;; is_first_step = false) {
       phase_ = decode_recovery_progress(steps).phase();
       if (!catalog) catalog = co_await context_.read_home_catalog();
-      if (phase_ == Progress::CATALOG && !topology_catalog_.get_topology_row().empty()) {
+      if (phase_ == Progress::CATALOG && !topology_.catalog.get_topology_row().empty()) {
         CatalogChange newest_topology{.version = catalog->get_version()};
         newest_topology.writes[std::string(kv::topology_key)] =
-            topology_catalog_.get_topology_row();
+            topology_.catalog.get_topology_row();
         catalog = catalog->apply_change(newest_topology);
       }
       // The status keeps a failure until a step has committed.
       if (!is_first_step || !status_.starts_with(phase_descriptions[phase_]))
         co_await record_status(std::string(phase_descriptions[phase_]));
-      RecoveryStep step(context_, steps, *catalog);
+      RecoveryStep step(context_, steps, *catalog, topology_.lost_sites);
       if (has_lost_conflict_) step.raise_priority();
       if (phase_ == Progress::COMPLETION) co_return co_await complete_recovery(step);
       if (co_await run_phase(step)) {
@@ -154,12 +150,14 @@ class RecoveryJob final : public Job {
   Task<bool> acquire_epoch(JobSteps& steps) {
     const SiteId home_site = context_.get_home_site();
     for (;; co_await context_.sleep_for(driver_poll_interval)) {
-      topology_catalog_ = co_await read_newest_topology(context_);
-      const SiteSet sites = context_.get_site_map(topology_catalog_).get_catalog_sites();
+      topology_ = co_await read_newest_topology(context_);
+      const SiteSet sites =
+          context_.get_site_map(topology_.catalog).get_catalog_sites() - topology_.lost_sites;
       const std::map<SiteId, SiteRecoveryRows> rows =
           co_await read_all_recovery_rows(context_, sites);
-      const std::string epoch = decode_recovery_progress(steps).epoch();
-      if (!epoch.empty() &&
+      const Progress progress = decode_recovery_progress(steps);
+      const std::string& epoch = progress.epoch();
+      if (!epoch.empty() && !depends_on_sites(progress, topology_.lost_sites) &&
           std::ranges::all_of(rows, [&](const auto& site) { return site.second.epoch == epoch; }))
         co_return true;
       if (!rows.at(home_site).is_recovering() && !co_await have_different_catalogs(context_, sites))
@@ -174,7 +172,7 @@ class RecoveryJob final : public Job {
         continue;
       }
 
-      RecoveryStep step(context_, steps, topology_catalog_);
+      RecoveryStep step(context_, steps, topology_.catalog, topology_.lost_sites);
       co_await start_recovery(step, rows);
       co_await step.commit(0);
       key_failure_.reset();
@@ -191,6 +189,7 @@ class RecoveryJob final : public Job {
       case Progress::REPLICAS:
         co_return co_await recover_replicas(step, has_exceeded_limit_);
       case Progress::GLOBAL_KEYS:
+        if (!topology_.lost_sites.empty()) co_return invalidate_next_key(step);
         if (!key_failure_)
           co_return co_await recover_global_keys(step, page_size_.start_page(step));
         invalidate_failed_key(step, *std::exchange(key_failure_, std::nullopt));
@@ -217,7 +216,10 @@ class RecoveryJob final : public Job {
            .detail = fmt::format("site {} serves again. See interlock_recovery_report",
                                  recovering.site())});
     }
-    co_await start_missing_index_builds(step);
+    // A site may have lost a job, and install_newest_catalog() may need an index build. With a lost
+    // site, its removal starts them.
+    if (topology_.lost_sites.empty())
+      co_await start_missing_schema_jobs(context_, step.get_catalog());
     start_foreign_key_check(step);
     co_await step.commit_as_last_step();
   }
@@ -235,7 +237,7 @@ class RecoveryJob final : public Job {
 
   LeaderJobContext& context_;
   const std::uint64_t term_;
-  Catalog topology_catalog_;  // From read_newest_topology().
+  RecoveryTopology topology_;
   Progress::Phase phase_ = Progress::START;
   std::string status_;
   PageSize page_size_{PageSize::max_entry_page_factor};

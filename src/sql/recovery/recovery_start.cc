@@ -10,6 +10,7 @@
 #include "base/big_endian.h"
 #include "base/serialization.h"
 #include "kv/forced_recovery.h"
+#include "kv/lost_site_fence.h"
 #include "kv/site_calls.h"
 #include "kv/topology.h"
 #include "proto/lineage.pb.h"
@@ -44,16 +45,23 @@ KeyValue make_epoch_row(JobContext& context, std::uint64_t number) {
           encode_version(number) + encode_version(context.get_environment().draw_random_bits())};
 }
 
+Task<proto::SiteLineage> read_lineage(LeaderJobContext& context, SiteId site) {
+  proto::SiteCall call;
+  call.set_site(site);
+  call.set_name(std::string(kv::site_call::read_lineage));
+  Task<proto::TextTable> answer = context.call_site(std::move(call));
+  const proto::TextTable table = co_await answer;
+  proto::SiteLineage lineage;
+  if (!parse_message(table.rows(0).values(0), lineage))
+    throw_error(error_code::protocol_violation, "the lineage of site {} is malformed", site);
+  co_return lineage;
+}
+
 Task<Lineages> read_lineages(RecoveryStep& step) {
   Lineages lineages;
   for (const SiteId site : step.list_sites()) {
-    proto::SiteCall call;
-    call.set_site(site);
-    call.set_name(std::string(kv::site_call::read_lineage));
-    Task<proto::TextTable> answer = step.get_context().call_site(std::move(call));
-    const proto::TextTable table = co_await answer;
-    if (!parse_message(table.rows(0).values(0), lineages[site]))
-      throw_error(error_code::protocol_violation, "the lineage of site {} is malformed", site);
+    proto::SiteLineage lineage = co_await read_lineage(step.get_context(), site);
+    lineages[site] = std::move(lineage);
   }
   co_return lineages;
 }
@@ -90,13 +98,16 @@ KeyValue make_next_epoch_row(JobContext& context, std::string_view epoch) {
   return make_epoch_row(context, get_epoch_number(epoch) + 1);
 }
 
-Task<Catalog> read_newest_topology(LeaderJobContext& context) {
+Task<RecoveryTopology> read_newest_topology(LeaderJobContext& context) {
   Task<proto::Topology> read =
       read_known_topology(make_site_caller(context), context.get_home_site());
   const proto::Topology known = co_await read;
-  const SiteSet known_sites = SiteMap(kv::decode_topology(known)).get_catalog_sites();
+  const kv::Topology topology = kv::decode_topology(known);
+  const SiteSet known_sites = SiteMap(topology).get_catalog_sites();
+  const proto::SiteLineage lineage = co_await read_lineage(context, context.get_home_site());
+  const SiteSet sites = (known_sites & topology.get_sites()) - kv::get_fenced_lost_sites(lineage);
   const auto site_rows =
-      co_await context.scan_each_site(known_sites, get_catalog_range(CatalogRowKind::topology));
+      co_await context.scan_each_site(sites, get_catalog_range(CatalogRowKind::topology));
   // Rows of a restored backup's source precede all that this cluster has written.
   const auto get_rank = [&](const std::vector<KeyValue>& rows) {
     const proto::Topology stored = kv::parse_topology(rows.empty() ? "" : rows.front().value);
@@ -105,7 +116,7 @@ Task<Catalog> read_newest_topology(LeaderJobContext& context) {
   Catalog catalog(std::ranges::max(site_rows, {}, get_rank));
   if (context.get_site_map(catalog).get_catalog_sites() != known_sites)
     throw Error(error_code::serialization_failure, "the sites have changed");
-  co_return catalog;
+  co_return RecoveryTopology{std::move(catalog), known_sites - sites};
 }
 
 Task<SiteRecoveryRows> read_home_recovery_rows(JobContext& context) {

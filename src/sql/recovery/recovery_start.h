@@ -21,9 +21,15 @@ struct SiteRecoveryRows {
 
 KeyValue make_next_epoch_row(JobContext& context, std::string_view epoch);
 
-// Returns a catalog with only the newest topology of any site, because the home site may have lost
-// a step. It needs every site.
-Task<Catalog> read_newest_topology(LeaderJobContext& context);
+struct RecoveryTopology {
+  // It has only the newest topology of any site, because the home site may have lost a step.
+  Catalog catalog;
+  // Its sites whose removal by force has begun. That removal needs the recovering sites to serve.
+  SiteSet lost_sites;
+};
+
+// It needs every site but the lost ones.
+Task<RecoveryTopology> read_newest_topology(LeaderJobContext& context);
 
 // These take no lock.
 Task<SiteRecoveryRows> read_home_recovery_rows(JobContext& context);

@@ -15,15 +15,17 @@
 
 namespace interlock::sql {
 
-RecoveryStep::RecoveryStep(LeaderJobContext& context, JobSteps& steps, const Catalog& catalog)
+RecoveryStep::RecoveryStep(LeaderJobContext& context, JobSteps& steps, const Catalog& catalog,
+                           SiteSet lost_sites)
     : context_(context),
       steps_(steps),
       catalog_(catalog),
+      lost_sites_(lost_sites),
       progress_(decode_recovery_progress(steps)),
       transaction_(context.begin_transaction()) {}
 
 std::vector<SiteId> RecoveryStep::list_sites() const {
-  const SiteSet sites = context_.get_site_map(catalog_).get_catalog_sites();
+  const SiteSet sites = context_.get_site_map(catalog_).get_catalog_sites() - lost_sites_;
   return {sites.begin(), sites.end()};
 }
 

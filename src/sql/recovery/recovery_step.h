@@ -18,8 +18,10 @@ namespace interlock::sql {
 // Its tasks throw Error.
 class RecoveryStep {
  public:
-  // It continues from the progress of `steps`. The arguments must outlive it.
-  RecoveryStep(LeaderJobContext& context, JobSteps& steps, const Catalog& catalog);
+  // It continues from the progress of `steps`, and does without `lost_sites`. The arguments must
+  // outlive it.
+  RecoveryStep(LeaderJobContext& context, JobSteps& steps, const Catalog& catalog,
+               SiteSet lost_sites = {});
 
   LeaderJobContext& get_context() { return context_; }
   std::vector<SiteId> list_sites() const;
@@ -58,6 +60,7 @@ class RecoveryStep {
   LeaderJobContext& context_;
   JobSteps& steps_;
   const Catalog& catalog_;
+  const SiteSet lost_sites_;
   proto::RecoveryProgress progress_;
   const std::unique_ptr<JobTransaction> transaction_;
   std::set<SiteId> used_sites_;

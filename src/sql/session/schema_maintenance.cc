@@ -40,8 +40,8 @@ std::vector<JobType> list_job_types(LeaderJobContext& context, std::uint64_t rec
   std::vector<JobType> types = {
       make_recovery_job_type(context, recovery_term, recovery_step_row_count),
       make_foreign_key_check_type(context), make_global_key_rebuild_type(context),
-      make_index_build_type(context)};
-  types.push_back(make_topology_job_type(context));
+      make_topology_job_type(context)};  // The later types wait for a lost site.
+  types.push_back(make_index_build_type(context));
   const SystemObjects& system_objects = *make_prepare_environment(nullptr).system_objects;
   types.push_back(make_online_change_type(context, system_objects));
   types.push_back(make_partitioned_write_type(context, system_objects));

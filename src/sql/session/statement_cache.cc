@@ -12,6 +12,7 @@
 #include "sql/session/session_commands.h"
 #include "sql/session/session_functions.h"
 #include "sql/session/system_catalog.h"
+#include "sql/session/topology_functions.h"
 #include "sql/types/row_encoding.h"
 #include "sql/types/utf8.h"
 
@@ -74,6 +75,11 @@ bool may_name_user_object(const ProtobufCMessage& message) {
   }
   if (message.descriptor == &pg_query__func_call__descriptor) {
     const auto& call = reinterpret_cast<const PgQuery__FuncCall&>(message);
+    // A forced removal calls these while every remaining site is recovering.
+    if (call.n_funcname == 2 && get_string(*call.funcname[0]) == "pg_catalog") {
+      return std::ranges::count(get_topology_functions(), get_string(*call.funcname[1]),
+                                &SessionFunction::name) == 0;
+    }
     return call.n_funcname != 1 ||
            std::ranges::count(get_session_functions(), get_string(*call.funcname[0]),
                               &SessionFunction::name) == 0;

@@ -48,6 +48,12 @@ Task<CurrentTopology> read_session_topology(Session& session, TopologyRead mode)
   co_return co_await read_topology(context, make_site_caller(session), mode);
 }
 
+// A recovering site answers this too.
+Task<proto::Topology> read_session_known_topology(Session& session) {
+  return read_known_topology(make_site_caller(session),
+                             session.get_engine().transactions.get_home_site());
+}
+
 Task<> check_topology_privilege(Session& session, std::string_view function_name) {
   co_await session.get_authorization().refresh_privileges();
   session.get_authorization().check_superuser(fmt::format("function {}", function_name));
@@ -259,10 +265,11 @@ Task<> check_site_down(Session& session, const kv::Topology& next, SiteId site) 
   throw std::move(error);
 }
 
-// A catalog change that `site` has left in doubt would block the first step of its removal.
-Task<> release_catalog_lock(Session& session, std::int64_t expected_epoch, SiteId site) {
-  const CurrentTopology current = co_await read_session_topology(session, TopologyRead::unlocked);
-  const kv::Topology& topology = current.topology;
+// The fence decides a catalog change that `site` has left in doubt, and lets a recovery end without
+// that site. Either would block the first step of its removal.
+Task<> fence_lost_site(Session& session, std::int64_t expected_epoch, SiteId site) {
+  Task<proto::Topology> read = read_session_known_topology(session);
+  const kv::Topology topology = kv::decode_topology(co_await read);
   if (std::cmp_not_equal(topology.epoch, expected_epoch)) co_return;
   const kv::Topology next = kv::abandon_site(topology, site);
   // The fence is permanent, so a site that is itself cut off must not set it.
@@ -278,14 +285,16 @@ Task<Value> start_site_abandonment(Session& session, Row arguments) {
       session, arguments[0],
       [&](const kv::Topology& topology) { return kv::abandon_site(topology, site); },
       [&](const kv::Topology& next) { return check_site_down(session, next, site); });
+  std::string cause;
   try {
     co_return co_await start.commit_with_retries();
   } catch (const Error& error) {
     if (error.code != error_code::serialization_failure) throw;
+    cause = error.message;
   }
-  co_await release_catalog_lock(session, arguments[0].get_integer(), site);
-  throw Error(error_code::serialization_failure,
-              fmt::format("the transactions of site {} held locks; repeat the call", site));
+  co_await fence_lost_site(session, arguments[0].get_integer(), site);
+  throw_error(error_code::serialization_failure,
+              "site {} is fenced, but not yet removed: {}; repeat the call", site, cause);
 }
 
 // Throws the error for which the cluster has reversed the last change. It may show a row's values.
@@ -309,9 +318,8 @@ Task<Value> cancel_topology_change(Session& session, Row arguments) {
 
 Task<Value> get_encoded_topology(Session& session, Row) {
   co_await check_topology_privilege(session, "interlock_topology_row");
-  const CurrentTopology current = co_await read_session_topology(session, TopologyRead::unlocked);
-  co_return Value(
-      absl::Base64Escape(serialize_message(kv::encode_topology(current.topology, current.origin))));
+  Task<proto::Topology> read = read_session_known_topology(session);
+  co_return Value(absl::Base64Escape(serialize_message(co_await read)));
 }
 
 Task<Value> get_topology_progress(Session& session, Row) {

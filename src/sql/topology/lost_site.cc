@@ -107,6 +107,15 @@ Task<> discard_site_rows(SiteStep& step, SiteId site) {
                      make_put_operation({{make_lock_service_key(), std::string(lost_leases_row)}}));
 }
 
+Task<bool> has_lost_leases_row(JobContext& context) {
+  const std::string key = make_lock_service_key();
+  SiteOperations read;
+  read.push_back({context.get_home_site(), make_unlocked_scan_operation({key, key + '\0'})});
+  const OperationResults results = co_await context.run_transaction(std::move(read));
+  const std::vector<KeyValue> rows = decode_scanned_rows(results.front());
+  co_return !rows.empty() && rows.front().value == lost_leases_row;
+}
+
 Task<bool> end_lost_leases(SiteStep& step, std::int64_t start_time) {
   SiteSet successors;
   for (const SiteId site :

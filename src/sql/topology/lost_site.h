@@ -15,6 +15,9 @@ Task<bool> resolve_orphaned_transactions(SiteCaller call_site, const kv::Topolog
 // become empty ones of its successor, and jobs rebuild the global keys and check the foreign keys.
 Task<> discard_site_rows(SiteStep& step, SiteId site);
 
+// True if the home site grants no advisory lock until end_lost_leases().
+Task<bool> has_lost_leases_row(JobContext& context);
+
 // Lets the successors of lost sites grant advisory locks again, once no lease of those sites can be
 // in use. Returns false until then. `start_time` is from after the last loss.
 Task<bool> end_lost_leases(SiteStep& step, std::int64_t start_time);

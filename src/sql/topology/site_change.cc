@@ -22,8 +22,9 @@ namespace interlock::sql {
 namespace {
 
 constexpr std::uint32_t first_batch_row_count = 100;
-// A batch holds its locks for several round trips, so it grows only while it stays this short.
-constexpr Duration max_batch_duration = 1s;
+// A batch holds its locks, so it grows only while it takes at most this much longer than the
+// shortest one. That is the time of its round trips, which no smaller batch avoids.
+constexpr Duration max_batch_work_duration = 1s;
 
 // Returns the names of the tables with a site column that have a row at `site`. The scans lock only
 // the keys up to a table's first row.
@@ -141,15 +142,20 @@ Task<> move_advisory_locks(SiteStep& step, SiteId site) {
   step.add_operation(step.get_topology().get_site(site).successor, std::move(write));
 }
 
+// Returns the repair that a move of the rows or entries of `table` needs, or nothing.
+std::string describe_invalid_key(const Table& table) {
+  const auto invalid = std::ranges::find(table.indexes, IndexState::invalid, &Index::state);
+  if (invalid == table.indexes.end()) return "";
+  return fmt::format("a REINDEX of the invalid key \"{}\"", invalid->name);
+}
+
 // Returns the schema change or the repair that depends on `site`, or nothing.
 Task<std::string> find_drain_wait(SiteStep& step, SiteId site) {
   for (const auto& table : step.get_catalog().list_cluster_tables()) {
     if (has_unfinished_change(*table))
       co_return fmt::format("the schema change of table \"{}\"",
                             format_cluster_name(table->database_id, table->name));
-    const auto invalid = std::ranges::find(table->indexes, IndexState::invalid, &Index::state);
-    if (invalid != table->indexes.end())
-      co_return fmt::format("a REINDEX of the invalid key \"{}\"", invalid->name);
+    if (std::string wait = describe_invalid_key(*table); !wait.empty()) co_return wait;
   }
   const SiteSet own_site{site};
   const auto is_any = [](JobKind) { return true; };
@@ -222,6 +228,8 @@ Task<> SiteChange::drain_site(SiteStep& step, SiteId site) {
       co_return co_await step.wait_for(
           fmt::format("the schema change of table \"{}\"",
                       format_cluster_name(table->database_id, table->name)));
+    if (std::string wait = describe_invalid_key(*table); !wait.empty())
+      co_return co_await step.wait_for(std::move(wait));
   }
   const bool may_move_rows =
       step.get_topology().get_site(site).removal_mode == kv::RemovalMode::move_rows;
@@ -272,10 +280,10 @@ Task<bool> SiteChange::move_rows(SiteStep& step, SiteId site) {
   for (const std::shared_ptr<const Table>& table : mover_->get_tables()) {
     std::optional<std::string>& next_key = move_keys_.try_emplace(table->id, "").first->second;
     if (!next_key) continue;
-    if (batch_row_count_ == 0) batch_row_count_ = first_batch_row_count;
+    const bool is_first_batch = batch_row_count_ == 0;  // Its one row measures the round trips.
     // It stays halved if the batch fails.
-    const std::uint32_t row_count =
-        std::exchange(batch_row_count_, std::max(batch_row_count_ / 2, 1U));
+    const std::uint32_t row_count = std::max(batch_row_count_, 1U);
+    if (!is_first_batch) batch_row_count_ = std::max(row_count / 2, 1U);
     const std::int64_t start_time = context.read_clock();
     std::string key;
     try {
@@ -286,8 +294,12 @@ Task<bool> SiteChange::move_rows(SiteStep& step, SiteId site) {
       throw Error(error_code::serialization_failure, error.message);
     }
     co_await step.commit(fmt::format("the move of the rows of table \"{}\"", table->name));
-    if (Duration(context.read_clock() - start_time) < max_batch_duration)
-      batch_row_count_ = std::min(2 * row_count, step.get_max_row_count());
+    const Duration duration(context.read_clock() - start_time);
+    min_batch_duration_ = is_first_batch ? duration : std::min(min_batch_duration_, duration);
+    if (duration < min_batch_duration_ + max_batch_work_duration) {
+      batch_row_count_ = std::min(is_first_batch ? first_batch_row_count : 2 * row_count,
+                                  step.get_max_row_count());
+    }
     if (key.empty()) batch_row_count_ = 0;
     next_key = key.empty() ? std::nullopt : std::optional(std::move(key));
     co_return true;

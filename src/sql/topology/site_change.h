@@ -30,7 +30,8 @@ class SiteChange {
   std::optional<RowMover> mover_;
   // By table id: the next key, or nullopt once the table seemed empty.
   std::map<std::uint64_t, std::optional<std::string>> move_keys_;
-  std::uint32_t batch_row_count_ = 0;
+  std::uint32_t batch_row_count_ = 0;  // 0 before the first batch of a table.
+  Duration min_batch_duration_{};      // Of that table.
 };
 
 // Throws Error if the removal that `next` starts would certainly fail. It tries the first batch of

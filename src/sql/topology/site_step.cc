@@ -134,7 +134,7 @@ Task<> SiteStep::commit_topology(const kv::Topology& next) {
 Task<> SiteStep::wait_for(std::string reason) {
   if (reason != progress_.status) {
     progress_.status = std::move(reason);
-    JobCheckpoint checkpoint{.progress = progress_.encode(), .is_heartbeat = true};
+    JobCheckpoint checkpoint{progress_.encode()};
     Task<OperationResults> step = steps_.commit_step(SiteOperations(), std::move(checkpoint));
     co_await step;
   }

@@ -12,6 +12,7 @@
 #include "kv/topology_change.h"
 #include "sql/catalog/keys.h"
 #include "sql/jobs/job_store.h"
+#include "sql/recovery/missing_jobs.h"
 #include "sql/topology/counter_move.h"
 #include "sql/topology/lost_site.h"
 #include "sql/topology/site_change.h"
@@ -63,6 +64,7 @@ class TopologyJob final : public Job {
         is_finished = co_await run_step(steps);
       } catch (const Error& error) {
         needs_schema_lock_ = error.code == error_code::stale_catalog;
+        has_failed_ = true;
         throw;
       }
     }
@@ -103,6 +105,8 @@ class TopologyJob final : public Job {
     std::optional<Error> failure;
     try {
       SiteStep step(context_, steps, current, catalog_, scope);
+      // A wait commits only a new status, and the job shows its last error until a commit.
+      if (std::exchange(has_failed_, false)) step.get_progress().status.clear();
       if (site == 0) co_return co_await settle_sites(step);
       co_await site_change_.advance_change(step);
       co_return false;
@@ -142,6 +146,9 @@ class TopologyJob final : public Job {
       co_await step.wait_for("every site to apply the topology");
       co_return false;
     }
+    if (adoption_epoch_ != settled_epoch_)
+      co_await start_missing_schema_jobs(context_, step.get_catalog());
+    adoption_epoch_ = settled_epoch_;
     if (co_await move_counters(step)) co_return false;
     co_return co_await end_lost_leases(step, settle_start_time_);
   }
@@ -150,7 +157,9 @@ class TopologyJob final : public Job {
   std::shared_ptr<const Catalog> catalog_;
   SiteChange site_change_;
   bool needs_schema_lock_ = false;
+  bool has_failed_ = false;
   std::uint64_t settled_epoch_ = 0;
+  std::uint64_t adoption_epoch_ = 0;  // The last one whose missing jobs were started.
   std::int64_t settle_start_time_ = 0;
 };
 
@@ -160,9 +169,12 @@ Task<std::vector<JobDefinition>> list_topology_jobs(LeaderJobContext& context) {
   const CurrentTopology current =
       co_await read_topology(context, call_site, TopologyRead::unlocked);
   std::vector<JobDefinition> jobs;
-  if (current.topology.find_changing_site() == 0 && !needs_storing(current)) co_return jobs;
   JobDefinition job = define_topology_job(current.topology, "");
-  if (job.site == context.get_home_site()) jobs.push_back(std::move(job));
+  const bool has_steps = current.topology.find_changing_site() != 0 || needs_storing(current);
+  // A site that is restored from a backup may have that row again.
+  const bool has_lost_leases = co_await has_lost_leases_row(context);
+  if (has_lost_leases || (has_steps && job.site == context.get_home_site()))
+    jobs.push_back(std::move(job));
   co_return jobs;
 }
 

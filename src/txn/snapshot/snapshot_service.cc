@@ -238,6 +238,7 @@ void SnapshotService::send_status() {
     other_held_timestamps_.merge(std::exchange(own_held_timestamps_, {}));
     for (const LogicalTime timestamp : std::exchange(other_held_timestamps_, {})) {
       context_.log.append_held_timestamp(timestamp);
+      if (timestamp < versions_.get_max_timestamp()) context_.outdated_read_time = context_.now;
     }
   }
   for (const SiteId site : context_.get_sites()) {

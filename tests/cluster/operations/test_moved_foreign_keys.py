@@ -10,6 +10,7 @@ from support import BY_SITE, SUCCESS, try_statement
 
 SCHEMA_COUNT = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 10))
 
+SELECT_SITES = "SELECT site FROM trains UNION ALL SELECT site FROM wagons"
 STATIONS = f"""
     CREATE TABLE stations (site int, id int, PRIMARY KEY (site, id)) {BY_SITE};
     INSERT INTO stations VALUES (2, 7), (2, 8);"""
@@ -128,8 +129,9 @@ def test_rows_with_null_in_a_former_site_column_move_together(start_cluster):
         create_table_with_null_in_its_row_key(cluster, table)
     cluster.execute("ALTER TABLE wagons ADD FOREIGN KEY (site, train_id) "
                     "REFERENCES trains (site, id)")
-    run_interlock("local", "remove-site", "--data-dir", cluster.directory, "--site=2", "--move-to=1")
-    assert cluster.execute("SELECT site FROM trains UNION ALL SELECT site FROM wagons") == [(1,)] * 6
+    run_interlock("local", "remove-site", "--data-dir", cluster.directory, "--site=2",
+                  "--move-to=1")
+    assert cluster.execute(SELECT_SITES) == [(1,)] * 6
 
 
 def test_orphan_with_null_in_a_former_site_column_is_reported(start_cluster):
@@ -158,4 +160,4 @@ def test_keys_of_each_type_move(start_cluster, parent_type, child_type, shared_v
         INSERT INTO trains VALUES (2, {shared_value}), (2, {other_value});
         INSERT INTO wagons VALUES (2, {shared_value})""")
     cluster.remove_site(2, "--move-to", 1)
-    assert cluster.execute("SELECT site FROM trains UNION ALL SELECT site FROM wagons") == [(1,)] * 3
+    assert cluster.execute(SELECT_SITES) == [(1,)] * 3

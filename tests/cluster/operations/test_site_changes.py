@@ -429,3 +429,27 @@ def test_commands_for_real_machines(start_cluster, tmp_path):
         wait_until(cluster.is_healthy)
         assert cluster.connect(port=port).execute(
             "SELECT site, count(*) FROM items GROUP BY site").fetchall() == [(3, ROW_COUNT)]
+
+
+def test_long_read_survives_the_retirement_of_a_site(start_cluster):
+    cluster = start_cluster(3)
+    create_items(cluster)
+    reader, observer = cluster.connect(1), cluster.connect(2)
+    reader.execute("BEGIN READ ONLY DEFERRABLE")
+    count_rows = "SELECT count(*) FROM items WHERE site = 3"
+    assert fetch_value(reader, count_rows) == ROW_COUNT
+    removal = start_call(cluster.remove_site, 3, "--move-to", 2)
+    wait_until(lambda: removal.done() or "the end of the long reads" in (
+        fetch_value(observer, "SELECT interlock_topology_progress()") or ""))
+    assert (fetch_value(reader, count_rows), fetch_value(observer, count_rows)) == (ROW_COUNT, 0)
+    reader.execute("COMMIT")
+    removal.result()
+
+
+def test_batches_of_a_move_grow_although_each_takes_over_a_second(start_cluster):
+    cluster = start_cluster(2, rtt_ms="400:400")
+    cluster.execute(f"CREATE TABLE wagons (site integer, id integer) {BY_SITE}; "
+                    "INSERT INTO wagons SELECT 2, n FROM generate_series(1, 1500) n")
+    removal = start_call(cluster.remove_site, 2, "--move-to", 1)
+    removal.result(timeout=180)  # It takes 6 batches, and would take over 1,000 if they shrank.
+    assert cluster.execute("SELECT site, count(*) FROM wagons GROUP BY site") == [(1, 1500)]

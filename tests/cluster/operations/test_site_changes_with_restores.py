@@ -1,34 +1,21 @@
 """Changes of the sites lose nothing beside restores, recoveries and partitions."""
-import contextlib
 import json
-import shutil
-import subprocess
 
 import psycopg
 import pytest
 
-from fault_support import run_process
-from local_cluster import EXECUTABLE, wait_until
+from forced_recovery import commit_statement
+from local_cluster import wait_until
 from log_readers import create_backup, restore_cluster, run_archive, wait_for_archive
 from servers import run_interlock
-from support import BY_SITE, SUCCESS, fetch_value, start_call, try_statement
+from site_faults import (CREATE_EVENTS, destroy_sites, pause_retirement, restore_sites,
+                         start_site_restore)
+from support import BY_SITE, SUCCESS, fetch_value, try_statement
 
 CREATE_WAGONS = f"""
     CREATE TABLE wagons (site integer, id integer, code integer, PRIMARY KEY (site, id)) {BY_SITE};
     INSERT INTO wagons SELECT n, 10 * n, n FROM generate_series(1, interlock_site_count()) n"""
 KEYED_ROW_COUNT = 12
-
-
-def destroy_sites(cluster, *sites):
-    for site in sites:
-        cluster.run_command("kill", site=site)
-        shutil.rmtree(cluster.get_data_directory(site, 1))
-
-
-def restore_sites(cluster, directory, *sites):
-    destroy_sites(cluster, *sites)
-    return cluster.run_command("restore-site", *(f"--site={site}" for site in sites), "--backup",
-                               directory / "backup")
 
 
 def read_ids(cluster, table):
@@ -46,40 +33,18 @@ def wait_for_jobs(cluster):
                                           "NULL", timeout_s=60).fetchone() == (0,), 120)
 
 
-@contextlib.contextmanager
-def pause_retirement(cluster):
-    """Within the block, site 3 has moved its rows to site 2, and waits for an index build."""
-    client, observer = cluster.connect(1), cluster.connect(1)
-    client.execute("SET interlock.job_step_rows = 1")
-    start_call(try_statement, client, "CREATE INDEX ON events (id)")
-    wait_until(lambda: fetch_value(
-        observer, "SELECT count(*) FROM interlock_jobs WHERE fraction_completed > 0"))
-    with run_process([EXECUTABLE, "local", "remove-site", "--data-dir", cluster.directory,
-                      "--site", 3, "--move-to", 2], stdout=subprocess.PIPE, text=True) as removal:
-        assert any("events" in line for line in removal.stdout)
-    yield
-    wait_until(lambda: cluster.poll_query(
-        "SELECT interlock_cancel_job(job_id) FROM interlock_jobs "
-        "WHERE description LIKE '%events%' AND end_time IS NULL", timeout_s=60))
-
-
 @pytest.mark.parametrize("lost_sites, wagon_ids, depot_ids",
                          [((2, 3), [10, 20], []), ((3,), [10, 20, 30], [1])],
                          ids=["source_and_target", "source"])
 def test_restored_rows_of_a_drained_site_are_saved(start_cluster, tmp_path, lost_sites, wagon_ids,
                                                    depot_ids):
     cluster = start_cluster(3, rtt_ms="20:20")
-    cluster.execute(f"""{CREATE_WAGONS}; ALTER TABLE wagons ADD UNIQUE (code);
-        CREATE TABLE events (site integer, id integer) {BY_SITE};
-        INSERT INTO events SELECT 1, n FROM generate_series(1, 50000) n""")
+    cluster.execute(f"{CREATE_WAGONS}; ALTER TABLE wagons ADD UNIQUE (code); {CREATE_EVENTS}")
     cluster.execute("CREATE TABLE depots (id integer); INSERT INTO depots VALUES (1)", site=3)
     create_backup(cluster, tmp_path)
-    with pause_retirement(cluster):
+    with pause_retirement(cluster, source=3, target=2, job_site=1, step="after_move"):
         destroy_sites(cluster, *lost_sites)
-        restore = start_call(lambda: run_interlock(
-            "local", "restore-site", "--data-dir", cluster.directory, "--backup",
-            tmp_path / "backup", *(f"--site={site}" for site in lost_sites), check=False))
-        assert cluster.poll_query("SELECT count(*) FROM wagons", timeout_s=60)
+        restore = start_site_restore(cluster, tmp_path, lost_sites, surviving_site=1)
     restore.result()
     wait_for_jobs(cluster)
     assert cluster.execute("SELECT DISTINCT site_state FROM interlock_topology WHERE site = 3") == [
@@ -220,3 +185,19 @@ def test_list_of_losses_names_a_site_that_was_removed_since(start_cluster, tmp_p
     assert "incomplete: site 3 was removed" in restore_sites(cluster, tmp_path, 2)
     create_backup(cluster, tmp_path / "later")
     assert "incomplete" not in restore_sites(cluster, tmp_path / "later", 2)
+
+
+def test_restore_amid_a_move_leaves_a_retirement_that_can_end(start_cluster, tmp_path):
+    """The site gets back a row that is at its target already."""
+    cluster = start_cluster(3, rtt_ms="20:20")
+    cluster.execute(f"{CREATE_WAGONS}; ALTER TABLE wagons ADD UNIQUE (code); {CREATE_EVENTS}")
+    create_backup(cluster, tmp_path)
+    cluster.execute("UPDATE wagons SET site = 2 WHERE site = 3")
+    with pause_retirement(cluster, source=3, target=2, job_site=1, step="before_move"):
+        assert "half_applied" in restore_sites(cluster, tmp_path, 3)
+    connection = cluster.connect(1)
+    wait_until(lambda: "REINDEX" in fetch_value(connection, "SELECT interlock_topology_progress()"))
+    commit_statement(connection, "DELETE FROM wagons WHERE site = 3")
+    commit_statement(connection, "REINDEX INDEX wagons_code_key")
+    wait_for_jobs(cluster)
+    assert cluster.execute("SELECT site, id FROM wagons WHERE code = 3") == [(2, 30)]
