@@ -268,6 +268,9 @@ class ClientConnection final : public Connection {
     } catch (const std::exception& exception) {
       fatal_error =
           Error(error_code::internal_error, fmt::format("internal error: {}", exception.what()));
+    } catch (...) {
+      // A statement's own signals are no std::exception. The client must not wait for ever.
+      fatal_error = Error(error_code::internal_error, "internal error: an unhandled exception");
     }
     if (fatal_error && fatal_error->code == error_code::admin_shutdown && processor_ &&
         processor_->has_batch_committed())

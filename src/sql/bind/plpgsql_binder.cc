@@ -665,8 +665,11 @@ class ProcedureBinder {
     loop.label = labeled.label;
     loop.keeps_targets = statement.word == "array";
     loop.is_cursor_loop = statement.word == "cursor";
-    for (const Variable& target : targets) builder_.check_constraints(target, loop.body);
+    builder_.assign_checked_targets(statement.targets, targets, loop.body);
     // A query without rows assigns a row of NULLs.
+    if (!loop.keeps_targets &&
+        builder_.get_target(statement.targets[0]).kind == Variable::Kind::scalar)
+      builder_.assign_checked_targets(statement.targets, targets, loop.alternatives);
     if (!loop.keeps_targets) builder_.mark_assigned(statement.targets, loop.alternatives);
     builder_.mark_assigned(statement.targets, loop.body);
     TrackedRecord* record = builder_.get_target(statement.targets[0]).record;
@@ -775,7 +778,7 @@ class ProcedureBinder {
     step.refuses_second_row =
         step.needs_row || (!targets.empty() && !dynamic_parameters_ &&
                            node.node_case != PG_QUERY__NODE__NODE_SELECT_STMT);
-    builder_.check_targets(statement.targets, targets, steps);
+    builder_.check_targets(names, targets, steps);
     builder_.mark_assigned(names, steps);
   }
 

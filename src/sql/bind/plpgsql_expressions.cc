@@ -595,14 +595,31 @@ std::vector<Variable> ProcedureBuilder::resolve_targets(std::span<const plpgsql:
   }
   skip_domain_checks(context_, query, targets,
                      names.size() == 1 && get_target(names[0]).kind == Variable::Kind::row);
+  if (names.empty() || get_target(names[0]).kind != Variable::Kind::scalar) return targets;
+  // A variable must keep its value if the new one is rejected.
+  for (Variable& target : targets) {
+    if (target.is_not_null || (target.domain && has_constraints(*target.domain)))
+      target.value = allocate_variable(target.value.type);
+  }
   return targets;
+}
+
+void ProcedureBuilder::assign_checked_targets(std::span<const plpgsql::Name> names,
+                                              std::span<const Variable> targets, Steps& steps) {
+  for (std::size_t index = 0; index < targets.size(); ++index) {
+    check_constraints(targets[index], steps);
+    if (get_target(names[0]).kind != Variable::Kind::scalar) continue;
+    if (const Expression& variable = get_target(names[index]).value;
+        variable.index != targets[index].value.index)
+      steps.push_back(make_assignment(variable, targets[index].value));
+  }
 }
 
 void ProcedureBuilder::check_targets(std::span<const plpgsql::Name> names,
                                      std::span<const Variable> targets, Steps& steps) {
   Steps checks;
   const bool is_row = names.size() == 1 && get_target(names[0]).kind == Variable::Kind::row;
-  for (const Variable& target : targets) check_constraints(target, is_row ? checks : steps);
+  assign_checked_targets(names, targets, is_row ? checks : steps);
   if (checks.empty()) return;
   steps.push_back(make_branch(make_parameter(procedure.found, TypeId::boolean), std::move(checks)));
 }

@@ -59,7 +59,11 @@ class ProcedureBuilder {
 
   // Returns the scalars that the columns of `query` are assigned to.
   std::vector<Variable> resolve_targets(std::span<const plpgsql::Name> names, BoundQuery& query);
-  // Calls check_constraints() for the result `targets` of resolve_targets(`names`), after a step
+  // Checks the result `targets` of resolve_targets(`names`). One with a constraint stands for its
+  // variable, which gets the value only then.
+  void assign_checked_targets(std::span<const plpgsql::Name> names,
+                              std::span<const Variable> targets, Steps& steps);
+  // Calls that for the result `targets` of resolve_targets(`names`), after a step
   // that sets FOUND. As in PostgreSQL, the fields of a missing row are not checked.
   void check_targets(std::span<const plpgsql::Name> names, std::span<const Variable> targets,
                      Steps& steps);

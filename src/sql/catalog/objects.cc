@@ -158,10 +158,22 @@ void update_object_records(const Catalog& catalog, CatalogChange& change, bool i
   std::set<const ObjectRecord*> used_records;
   for (const CatalogObject& object : objects) used_records.insert(object.record);
   std::multimap<ObjectClass, const ObjectRecord*> dropped_records;
+  // An earlier change may have left a record unused. That is no dropped object of this one, and
+  // erasing it would make the change of a temporary object need every site.
+  const bool has_temporary_objects =
+      catalog.has_temporary_objects() || after.has_temporary_objects();
+  std::set<std::string> earlier_identities;
+  if (is_renaming || has_temporary_objects) {
+    for (const CatalogObject& object : list_objects(catalog))
+      earlier_identities.insert(object.get_identity());
+  }
   for (const auto& [identity, record] : after.get_object_records()) {
     if (identity.empty() || used_records.contains(record.get())) continue;
+    const bool was_used = earlier_identities.contains(identity);
+    if (has_temporary_objects && !was_used) continue;
     change.writes[make_object_record_key(identity)] = std::nullopt;
-    if (is_renaming) dropped_records.emplace(ObjectClass{identity.front()}, record.get());
+    if (is_renaming && was_used)
+      dropped_records.emplace(ObjectClass{identity.front()}, record.get());
   }
 
   std::uint32_t next_oid = get_next_oid(after);

@@ -18,8 +18,14 @@ namespace {
 void add_column(SchemaContext& context, TableEditor& editor, const PgQuery__ColumnDef& definition) {
   const std::uint32_t position = editor.add_column(definition);
   Column& column = editor.get_table().columns[position];
-  if (column.default_value ? differs_for_each_row(*column.default_value)
-                           : column.identity != Identity::none || !column.default_text.empty()) {
+  // A generated column has its domain's default until its constraint is added.
+  const bool is_generated = std::ranges::any_of(
+      NodeList(definition.constraints, definition.n_constraints), [](const Node* node) {
+        return node->constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED;
+      });
+  if (is_generated ||
+      (column.default_value ? differs_for_each_row(*column.default_value)
+                            : column.identity != Identity::none || !column.default_text.empty())) {
     editor.request_rewrite();
   } else if (column.default_value) {
     Environment& environment = context.get_session().get_environment();

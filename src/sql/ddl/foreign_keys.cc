@@ -112,22 +112,31 @@ void replace_converted_keys(SchemaContext& context, CatalogChange& change) {
   }
 }
 
+// True if `reference` names `table` once that has been added to `catalog`.
+bool will_resolve_to(const Catalog& catalog, QualifiedName reference, const Table& table) {
+  const auto [schema, name] = catalog.split_name(table.name);
+  if (reference.name != name) return false;
+  if (!reference.schema.empty()) return reference.schema == schema;
+  const SearchPath& path = catalog.get_search_path();
+  const auto position = std::ranges::find(path, schema);
+  if (position == path.end()) return table.is_temporary();
+  // A temporary relation precedes the whole path, unless the path names its schema.
+  const std::string existing_name = catalog.resolve_name(NameKind::relation, reference);
+  if (!catalog.has_object(NameKind::relation, existing_name)) return true;
+  const auto existing_position = std::ranges::find(path, catalog.split_name(existing_name).schema);
+  return existing_position != path.end() && position < existing_position;
+}
+
 }  // namespace
 
 ForeignKey bind_foreign_key(SchemaContext& context, const Table& child,
                             const PgQuery__Constraint& constraint,
                             std::vector<std::uint32_t> columns) {
-  const auto [schema, name] = context.get_catalog().split_name(child.name);
-  const QualifiedName parent_name = get_qualified_name(*constraint.pktable);
   // The catalog lacks a table that is being created.
   const bool is_self_reference =
       context.get_catalog().find_table(child.name)
           ? context.resolve_relation(*constraint.pktable) == child.name
-          : parent_name.name == name &&
-                (parent_name.schema.empty()
-                     ? child.is_temporary() ||
-                           std::ranges::count(context.get_catalog().get_search_path(), schema) != 0
-                     : parent_name.schema == schema);
+          : will_resolve_to(context.get_catalog(), get_qualified_name(*constraint.pktable), child);
   const Table& parent =
       is_self_reference ? child : *context.get_bind_context().get_table(*constraint.pktable);
   ForeignKey key{.id = context.draw_id(),

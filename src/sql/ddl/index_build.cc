@@ -280,6 +280,7 @@ Task<> IndexBuild::finish_build(JobSteps& steps, std::shared_ptr<void> schema_lo
   change.put_table(table);
   if (catalog_.get_database_id() != table.database_id)
     catalog_ = catalog_.select_database(table.database_id);
+  if (job_.is_rolling_back()) update_object_records(catalog_, change, /*is_renaming=*/false);
   update_relation_names(catalog_, context_.get_cluster_version(), change);
   change.version = catalog_.make_next_version(environment.draw_random_bits());
   add_history_row(catalog_, change);

@@ -30,6 +30,16 @@ class TemporaryCleanup final : public Statement {
   }
 
   Task<StatementResult> execute(StatementContext& session, Row) const override {
+    try {
+      co_await apply_changes(session);
+    } catch (const OutdatedSchemaChange&) {
+      throw Error(error_code::stale_catalog, "the catalog changed concurrently");
+    }
+    co_return StatementResult();
+  }
+
+ private:
+  Task<> apply_changes(StatementContext& session) const {
     PrepareEnvironment environment = environment_;
     if (!change_.writes.empty()) {
       const ParsedStatement parsed = parse_stored_text("NULL");
@@ -44,10 +54,8 @@ class TemporaryCleanup final : public Statement {
       co_await execute_schema_statement(context);
       environment = context.make_environment();
     }
-    co_return StatementResult();
   }
 
- private:
   PrepareEnvironment environment_;
   CatalogChange change_;
   std::vector<std::string> texts_;

@@ -258,6 +258,7 @@ const Step* ProcedureRun::run_protected(const Step& block) {
   const std::uint64_t savepoint = execution_.add_savepoint();
   KeyLog& key_log = KeyLog::get_instance(execution_);
   const std::size_t log_size = key_log.get_size();
+  const std::uint64_t cursor_count = routine_->opened_cursor_count_;
   ++protected_depth_;
   const Step* jump = nullptr;
   std::optional<Error> error = catch_error([&] { jump = run_steps(block.body); });
@@ -265,6 +266,8 @@ const Step* ProcedureRun::run_protected(const Step& block) {
   execution_.end_savepoint(savepoint, error.has_value());
   if (!error) return jump;
   key_log.truncate(log_size);
+  absl::erase_if(routine_->cursors_,
+                 [&](const auto& entry) { return entry.second.number > cursor_count; });
   if (execution_.scope_tracker && execution_.scope_tracker->has_failed()) throw std::move(*error);
   const auto handler = std::ranges::find_if(
       block.alternatives, [&](const Step& candidate) { return handles_error(candidate, *error); });
@@ -357,7 +360,8 @@ void ProcedureRun::run_cursor_step(const Step& step) {
   if (step.kind == StepKind::open_cursor) {
     if (entry != cursors.end())
       throw Error(error_code::duplicate_cursor, "the cursor is already open");
-    cursors.emplace(step.cursor, OpenCursor{&step, late_plan_, open_cursor(step)});
+    cursors.emplace(step.cursor, OpenCursor{&step, late_plan_, open_cursor(step),
+                                            ++routine_->opened_cursor_count_});
   } else if (entry == cursors.end()) {
     throw Error(error_code::invalid_cursor_name, "the cursor is not open");
   } else if (step.kind == StepKind::close_cursor) {

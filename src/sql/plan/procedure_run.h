@@ -53,6 +53,7 @@ class ProcedureRun {
     const Step* step = nullptr;
     std::shared_ptr<LatePlan> late_plan;  // That of `step`, if any. Its end closes the cursor.
     std::unique_ptr<RoutineCursor> rows;
+    std::uint64_t number = 0;  // In the order of opening.
   };
 
   std::optional<Error> catch_error(absl::FunctionRef<void()> action);
@@ -101,6 +102,7 @@ class ProcedureRun {
   const bool is_whole_statement_;
   std::vector<PendingQuery> pending_;
   absl::flat_hash_map<Variable, OpenCursor> cursors_;
+  std::uint64_t opened_cursor_count_ = 0;
   const Step* last_assignment_ = nullptr;  // Of RETURN. finish_call() runs it.
   Continuation last_work_{};               // Of last_assignment_.
   Spool rows_;                             // Of a routine that returns a set.
