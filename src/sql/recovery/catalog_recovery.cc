@@ -8,10 +8,12 @@
 #include <vector>
 
 #include "base/big_endian.h"
+#include "sql/catalog/catalog_history.h"
 #include "sql/catalog/change_validation.h"
 #include "sql/catalog/pending_change.h"
 #include "sql/catalog/recovery_keys.h"
 #include "sql/execute/raw_operations.h"
+#include "sql/recovery/newest_version.h"
 #include "sql/recovery/phases.h"
 #include "sql/recovery/recovered_tables.h"
 
@@ -28,6 +30,7 @@ struct SiteCatalogs {
 
   std::map<SiteId, std::uint64_t> versions;
   std::map<std::uint64_t, StoredCatalog> by_version;  // Empty if all sites have one version.
+  bool has_history = false;  // No release that drew unordered versions has stored any.
 };
 
 // A table whose rows at `site` the newest catalog does not describe as the site's own does.
@@ -55,7 +58,10 @@ Task<SiteCatalogs> read_site_catalogs(RecoveryStep& step) {
   for (const auto& [version, site] : sites_by_version) {
     SiteOperations read;
     read.push_back({site, make_catalog_read_operation()});
+    read.push_back({site, make_scan_operation(get_catalog_history_range())});
+    read.back().operation.page_bytes = 1;
     const OperationResults scans = co_await step.run_operations(std::move(read));
+    catalogs.has_history |= !scans.back().data().empty();
     std::vector<KeyValue> rows = decode_scanned_rows(scans.front());
     for (auto& [key, row] : rows) {  // See resume_entry_tables().
       if (get_catalog_row_kind(key) == CatalogRowKind::table_version) row.resize(sizeof(version));
@@ -66,17 +72,6 @@ Task<SiteCatalogs> read_site_catalogs(RecoveryStep& step) {
     catalogs.by_version[version] = {std::move(rows), std::move(catalog)};
   }
   co_return catalogs;
-}
-
-// Release 0.2.0 drew unordered versions. If it made the lost change, the most common one wins.
-std::uint64_t choose_newest_version(const SiteCatalogs& catalogs) {
-  const auto count_ancestors = [&](const auto& candidate) {
-    return std::ranges::count_if(catalogs.versions, [&](const auto& other) {
-      return other.second == candidate.second ||
-             Catalog::is_later_version(candidate.second, other.second);
-    });
-  };
-  return std::ranges::max_element(catalogs.versions, {}, count_ancestors)->second;
 }
 
 // Returns the table of `catalog` that has the rows of `stale` at `site`, or null. An earlier
@@ -97,6 +92,29 @@ std::shared_ptr<const Table> find_successor(const Catalog& catalog, const Table&
   return nullptr;
 }
 
+// Returns the definitions of the rows that `site` has under `stored`, and that a client can reach.
+// Those of a staging or shadow table count if `newest` has published its key space: they are then
+// rows of that table.
+std::vector<std::shared_ptr<const Table>> list_row_definitions(const Catalog& stored,
+                                                               const Catalog& newest, SiteId site) {
+  std::vector<std::shared_ptr<const Table>> definitions;
+  for (const auto& table : stored.list_cluster_tables()) {
+    if (!table->is_internal()) definitions.push_back(table);
+    if (!is_shadow_table(*table)) continue;
+    const std::shared_ptr<const Table> published = find_successor(newest, *table, site);
+    if (!published || published->is_internal()) continue;
+    Table definition = *table;
+    definition.id = published->id;
+    definition.name = published->name;
+    definition.indexed_table_name.clear();
+    definition.pending.reset();
+    for (const std::uint32_t position : definition.get_primary_key().columns)
+      definition.columns[position].default_value = published->columns[position].default_value;
+    definitions.push_back(std::make_shared<const Table>(std::move(definition)));
+  }
+  return definitions;
+}
+
 // Omits the tables without rows.
 Task<std::vector<StaleTable>> list_stale_tables(RecoveryStep& step, const SiteCatalogs& catalogs,
                                                 const Catalog& newest) {
@@ -107,9 +125,10 @@ Task<std::vector<StaleTable>> list_stale_tables(RecoveryStep& step, const SiteCa
     if (version == newest.get_version()) continue;
     // Tables `recovered_*` of several sites share a key space, and release 0.4.0 moved them to one.
     std::set<KeySpace> key_spaces;
-    for (const auto& stale : catalogs.get_stored(site).catalog.list_cluster_tables()) {
+    for (const auto& stale :
+         list_row_definitions(catalogs.get_stored(site).catalog, newest, site)) {
       const SiteId only_site = stale->get_only_site(site);
-      if (stale->is_internal() || (only_site != 0 && only_site != site) ||
+      if ((only_site != 0 && only_site != site) ||
           !key_spaces.insert(stale->get_primary_key().key_space).second)
         continue;
       std::shared_ptr<const Table> successor = find_successor(newest, *stale, site);
@@ -237,7 +256,10 @@ Task<bool> install_newest_catalog(RecoveryStep& step) {
     resume_entry_tables(step, step.get_catalog());
     co_return true;
   }
-  const StoredCatalog& newest = catalogs.by_version.at(choose_newest_version(catalogs));
+  SiteSet source_sites;
+  for (const SiteId site : step.get_progress().source_sites()) source_sites.insert(site);
+  const StoredCatalog& newest = catalogs.by_version.at(
+      choose_newest_version(catalogs.versions, source_sites, catalogs.has_history));
   const std::uint64_t newest_version = newest.catalog.get_version();
   remove_stale_sources(step.get_progress(), catalogs, newest_version);
   for (const auto& [site, version] : catalogs.versions) {
