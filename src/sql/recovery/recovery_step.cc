@@ -8,6 +8,7 @@
 
 #include "base/serialization.h"
 #include "kv/topology.h"
+#include "sql/catalog/catalog_history.h"
 #include "sql/catalog/change_validation.h"
 #include "sql/catalog/recovery_keys.h"
 #include "sql/execute/raw_operations.h"
@@ -99,6 +100,7 @@ Task<> RecoveryStep::send_final_operations() {
     validate_key_spaces(catalog_, catalog_change_);
     catalog_change_.version =
         catalog_.make_next_version(context_.get_environment().draw_random_bits());
+    add_history_row(catalog_, catalog_change_);
     for (const SiteId site : list_sites())
       add_operation(site, make_catalog_change_operation(catalog_.get_version(), catalog_change_));
   }
