@@ -339,16 +339,24 @@ void store_owned_sequences(SchemaContext& context, Table& table, bool should_res
   }
 }
 
-void store_implicit_sequences(SchemaContext& context, Table& table) {
-  if (context.get_catalog().find_table_by_id(table.id)->fixed_site == table.fixed_site) return;
+std::vector<Sequence> detach_implicit_sequences(const Catalog& catalog, const SiteMap& sites,
+                                                Table& table) {
+  std::vector<Sequence> sequences;
   for (std::uint32_t position = 0; position < table.columns.size(); ++position) {
     Column& column = table.columns[position];
     if (column.identity == Identity::none || column.sequence_id != 0) continue;
     column.sequence_id = get_sequence_id(table, position);
-    context.put_sequence(
-        resolve_site_count(*context.get_catalog().get_sequences().find_by_id(column.sequence_id),
-                           context.get_session().get_site_map().get_founding_site_count()));
+    sequences.push_back(resolve_site_count(*catalog.list_cluster_sequences().at(column.sequence_id),
+                                           sites.get_founding_site_count()));
   }
+  return sequences;
+}
+
+void store_implicit_sequences(SchemaContext& context, Table& table) {
+  if (context.get_catalog().find_table_by_id(table.id)->fixed_site == table.fixed_site) return;
+  for (Sequence& sequence : detach_implicit_sequences(context.get_catalog(),
+                                                      context.get_session().get_site_map(), table))
+    context.put_sequence(std::move(sequence));
 }
 
 Task<> change_identity_type(SchemaContext& context, Table& table,

@@ -45,5 +45,9 @@ void update_sequences(SchemaContext& context, CatalogChange& change);
 // An implicit sequence takes its layout from its table's placement. If `table` has a new placement,
 // this stores its sequences with the old layout.
 void store_implicit_sequences(SchemaContext& context, Table& table);
+// Makes `table` name its implicit sequences, and returns them as `catalog` has them. The change
+// that stores `table` must store them too.
+std::vector<Sequence> detach_implicit_sequences(const Catalog& catalog, const SiteMap& sites,
+                                                Table& table);
 
 }  // namespace interlock::sql

@@ -84,8 +84,7 @@ Task<> discard_site_rows(SiteStep& step, SiteId site) {
   for (const auto& original : step.get_catalog().list_cluster_tables()) {
     Table table = *original;
     has_foreign_key = has_foreign_key || !table.foreign_keys.empty();
-    if (table.fixed_site == site)
-      table = relocate_table(table, successor, context.get_environment());
+    if (table.fixed_site == site) table = relocate_table(step, table, successor);
     for (Index& index : table.indexes) {
       if (!index.is_global() || index.state == IndexState::building || table.is_internal())
         continue;

@@ -12,6 +12,7 @@
 #include "sql/catalog/databases.h"
 #include "sql/catalog/global_keys.h"
 #include "sql/catalog/keys.h"
+#include "sql/ddl/sequence_commands.h"
 #include "sql/execute/advisory_lock.h"
 #include "sql/execute/key_span.h"
 #include "sql/execute/raw_operations.h"
@@ -157,7 +158,13 @@ Task<bool> copy_key_entries(SiteStep& step, SiteId site) {
   co_return false;
 }
 
-Table relocate_table(Table table, SiteId site, Environment& environment) {
+Table relocate_table(SiteStep& step, Table table, SiteId site) {
+  Environment& environment = step.get_context().get_environment();
+  for (const Sequence& sequence :
+       detach_implicit_sequences(step.get_catalog(), step.get_sites(), table)) {
+    step.get_catalog_change().writes[make_sequence_descriptor_key(sequence.id)] =
+        encode_sequence(sequence);
+  }
   table.fixed_site = site;
   table.version = environment.draw_random_bits();
   if (table.is_replicated) return table;
@@ -173,8 +180,7 @@ Task<bool> move_fixed_table(SiteStep& step, SiteId site) {
   for (const auto& table : step.get_catalog().list_cluster_tables()) {
     if (table->fixed_site != site || table->is_internal() || has_unfinished_change(*table))
       continue;
-    const Table moved = relocate_table(*table, step.get_topology().get_site(site).successor,
-                                       step.get_context().get_environment());
+    const Table moved = relocate_table(step, *table, step.get_topology().get_site(site).successor);
     step.get_catalog_change().put_table(moved);
     if (!table->is_replicated) {
       Task<std::string> read =

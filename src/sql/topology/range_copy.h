@@ -18,8 +18,8 @@ Task<bool> copy_key_entries(SiteStep& step, SiteId site);
 
 // Returns the definition of `table`, which has no site column, at `site`. Unless it is replicated,
 // its finished indexes get new key spaces, because `site` may have other rows in the old ones:
-// those of a table `recovered_*`.
-Table relocate_table(Table table, SiteId site, Environment& environment);
+// those of a table `recovered_*`. Its implicit sequences get rows in the change of `step`.
+Table relocate_table(SiteStep& step, Table table, SiteId site);
 
 // Moves one table without a site column from `site` to its successor, in one transaction.
 Task<bool> move_fixed_table(SiteStep& step, SiteId site);
