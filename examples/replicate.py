@@ -55,6 +55,8 @@ class Replica:
                      "SELECT NULL::text AS cursor, jsonb_build_object() AS tables")
         # `tables` has the last `define` of each table id.
         self.cursor, self.tables = self.execute("TABLE interlock_feed").fetchone()
+        self.site_columns = {table["table"]: table.get("site_column")
+                             for table in self.tables.values()}
         connection.commit()
 
     def execute(self, template, *arguments):
@@ -95,8 +97,9 @@ class Replica:
         else:
             self.execute("CREATE TABLE {} ()", table)
         if change["has_row_id"] != previous.get("has_row_id", False):  # The table is empty.
-            self.execute("ALTER TABLE {} ADD {} text PRIMARY KEY" if change["has_row_id"]
-                         else "ALTER TABLE {} DROP {}", table, Identifier(ROW_ID))
+            self.execute("ALTER TABLE {0} ADD {1} text; CREATE INDEX ON {0} ({1})"
+                         if change["has_row_id"] else "ALTER TABLE {} DROP {}",
+                         table, Identifier(ROW_ID))
         self.alter_columns(table, previous["columns"], change["columns"])
         if change["key_columns"] != previous["key_columns"]:
             index = Identifier(f"key_{table_id}")
@@ -105,6 +108,7 @@ class Replica:
                 self.execute("CREATE INDEX {} ON {} ({})", index, table,
                              join_names(change["key_columns"]))
         self.tables[table_id] = change
+        self.site_columns[change["table"]] = change.get("site_column")
 
     def alter_columns(self, table, previous_columns, columns):
         """A column keeps its `id`. Columns too may exchange their names."""
@@ -143,9 +147,12 @@ class Replica:
         self.execute("UPDATE {0} SET {1} = ({2} ->> {1}::text)::{3} WHERE {1} IS NOT NULL", table,
                      name, Jsonb(new_values), SQL(get_type(column)))
 
-    @staticmethod
-    def get_key(change):
-        return {ROW_ID: change["row_id"]} if "row_id" in change else change["key"]
+    def get_key(self, change):
+        """A `row_id` is unique only within a site."""
+        if "row_id" not in change:
+            return change["key"]
+        site_column = self.site_columns[change["table"]]
+        return {ROW_ID: change["row_id"]} | ({site_column: change["site"]} if site_column else {})
 
     def apply_delete(self, table, change):
         self.execute("DELETE FROM {} WHERE {}", table,
