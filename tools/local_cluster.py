@@ -42,6 +42,13 @@ def get_endpoint(node: dict[str, Any]) -> str:
     return f"{node['host']}:{node['sql_port']}"
 
 
+def erase_position_record(data_directory: Path | str) -> None:
+    """Leaves a stopped node as a reboot of its machine would."""
+    with contextlib.suppress(FileNotFoundError):
+        position_id = (Path(data_directory) / "position_id").read_text().strip()
+        Path(f"/dev/shm/interlock-{position_id}").unlink()
+
+
 def compute_port_count(site_count: int, nodes_per_site: int, survival: str | None = None) -> int:
     return 3 * site_count * (nodes_per_site + (survival == "standby")) + 1
 

@@ -51,7 +51,7 @@ void Cluster::add_nodes() {
       node.machine.disk.log.hard_state.is_initialized = true;
     if (topology.epoch > 0) continue;
     node.machine.disk.log.hard_state.is_initialized = true;
-    if (scenario_.has_upgrade) node.machine.supported_version = min_active_cluster_version;
+    node.machine.supported_version = scenario_.initial_version;
     start_node(node);
   }
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/time.h"
@@ -85,7 +86,8 @@ struct Scenario {
   sql::SchemaMaintenance::TypeFactory list_other_job_types;
   std::uint32_t recovery_step_row_count = sql::max_step_row_count;
   bool has_node_changes = false;
-  bool has_upgrade = false;  // The nodes start at the previous cluster version.
+  bool has_upgrade = false;  // The nodes start at `initial_version`.
+  ClusterVersion initial_version = latest_cluster_version;
   // draw_mirror_scenario() sets these.
   bool has_mirrors = false;  // Tables are created with mirrored = true.
   bool has_mirrors_on_followers = false;

@@ -43,6 +43,9 @@ Scenario draw_scenario(Random& random, const SimulationOptions& options,
   if (options.has_standby) add_standby(random, scenario);
   scenario.has_node_changes = options.has_node_changes;
   scenario.has_upgrade = options.has_upgrade;
+  if (options.has_upgrade)
+    scenario.initial_version =
+        random.draw_chance(0.5) ? min_active_cluster_version : ClusterVersion::v5;
   scenario.has_job_runner =
       options.has_node_changes || options.has_site_changes || options.has_integrity_clients;
   if (options.has_integrity_clients) {

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from faults.history import Fault, get_time
-from local_cluster import EXECUTABLE, LocalCluster, get_endpoint
+from local_cluster import EXECUTABLE, LocalCluster, erase_position_record, get_endpoint
 
 Node = dict[str, Any]  # An entry of `interlock local status`.
 
@@ -83,6 +83,13 @@ class Injector:
                 self.run_command(repair, *nodes)
 
     @contextlib.contextmanager
+    def reboot_site(self, site: int) -> Iterator[None]:
+        with self.fail_site(site, "kill", "restart"):
+            for node in self.cluster.get_nodes(site):
+                erase_position_record(node["data_dir"])
+            yield
+
+    @contextlib.contextmanager
     def partition_site(self, site: int) -> Iterator[None]:
         """Under survival `standby`, `site` has no witness then, and disconnects its clients."""
         nodes = self.cluster.get_nodes(site) if self.cluster.survival == "standby" else []
@@ -126,6 +133,7 @@ class Injector:
     def destroy_region(self, region: int) -> Iterator[None]:
         with self.fail_region(region, "kill", "restart"):
             for node in self.cluster.get_region_nodes(region):
+                erase_position_record(node["data_dir"])
                 shutil.rmtree(node["data_dir"])
             yield
 
@@ -182,7 +190,7 @@ FAULTS: dict[str, Callable[[Injector, int], AbstractContextManager[None]]] = {
     "partition_site": Injector.partition_site,
     "pause_leader": lambda injector, site: injector.pause_nodes(
         injector.cluster.wait_for_leader(site)),
-    "kill_site": lambda injector, site: injector.fail_site(site, "kill", "restart"),
+    "kill_site": Injector.reboot_site,
     "restart_leader": lambda injector, site: injector.restart_node(
         injector.cluster.wait_for_leader(site)),
     "pause_site": lambda injector, site: injector.fail_site(site, "pause", "resume"),

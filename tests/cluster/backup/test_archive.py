@@ -6,10 +6,9 @@ import time
 import pytest
 
 from fault_support import execute_with_retries
-from local_cluster import wait_until
+from local_cluster import erase_position_record, wait_until
 from log_readers import (create_backup, follow_changes, read_clock, restore_cluster, run_archive,
                          run_until_exit, wait_for_archive)
-from servers import erase_position_record
 from support import BY_SITE
 
 # The log is truncated as soon as nothing needs it.

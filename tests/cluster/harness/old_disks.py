@@ -6,8 +6,7 @@ import subprocess
 
 import psycopg
 
-from local_cluster import EXECUTABLE, poll_until
-from servers import erase_position_record
+from local_cluster import EXECUTABLE, erase_position_record, poll_until
 from support import BY_SITE
 
 REFUSAL = "this site does not serve: site 2 runs on old disks"

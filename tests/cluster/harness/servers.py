@@ -14,7 +14,7 @@ import psycopg
 
 import local_cluster
 import local_postgresql
-from local_cluster import EXECUTABLE, poll_until, wait_until
+from local_cluster import EXECUTABLE, erase_position_record, poll_until, wait_until
 from port_reservation import reserve_ports
 
 COMMAND_TIMEOUT_SECONDS = 300
@@ -29,13 +29,6 @@ def run_interlock(*arguments, check=True):
         raise RuntimeError(f"interlock {arguments} exited with {result.returncode}: "
                            f"{result.stderr}")
     return result
-
-
-def erase_position_record(data_directory):
-    """Leaves a stopped node as a reboot of its machine would."""
-    with contextlib.suppress(FileNotFoundError):
-        position_id = (Path(data_directory) / "position_id").read_text().strip()
-        Path(f"/dev/shm/interlock-{position_id}").unlink()
 
 
 class Server:

@@ -6,10 +6,10 @@ import signal
 import psycopg
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import erase_position_record, wait_until
 from old_disks import (copy_disks, create_legs, force_recovery, kill_site, list_disks, reboot_site,
                        start_site)
-from servers import erase_position_record, run_interlock
+from servers import run_interlock
 from support import fetch_value
 
 COUNT_ROWS = "SELECT count(*) FROM legs WHERE site = 2"

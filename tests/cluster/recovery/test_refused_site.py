@@ -231,3 +231,24 @@ def test_emptied_node_joins_current_disks(start_cluster):
     cluster.start_node(2, leader)
     cursor = cluster.poll_query(COUNT_BY_SITE, timeout_s=60)
     assert cursor and cursor.fetchone() == (2, 2)
+
+
+@pytest.mark.xfail(strict=False, reason="K-6: an unaccepted leader overwrites a current disk")
+def test_current_disks_return_one_at_a_time_beside_rolled_back_volumes(start_cluster):
+    """Without the file `inode`, a copy looks like a rolled-back volume."""
+    cluster = start_cluster(2, 3, is_manual=True)
+    commit_after_copy(cluster)
+    kill_site(cluster, 1)
+    for _, old_directory in list_disks(cluster):
+        (old_directory / "inode").unlink()
+    start_on_old_disks(cluster)
+    status = ["status", "--config", cluster.config_path]
+    wait_until(lambda: "no other site has accepted" in run_interlock(*status, check=False).stdout)
+
+    for node in (1, 2, 3):
+        restore_current_disk(cluster, node)
+        cluster.start_node(2, node)
+        poll_until(lambda: "caught up" in cluster.read_log(2, node).split("listening on")[-1], 5)
+    start_site(cluster, 1)
+    cursor = cluster.poll_query(COUNT_BY_SITE, timeout_s=15)
+    assert cursor and cursor.fetchone() == (1, 1)

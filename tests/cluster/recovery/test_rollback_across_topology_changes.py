@@ -6,9 +6,9 @@ import shutil
 import psycopg
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import erase_position_record, wait_until
+from port_reservation import reserve_ports
 from region_cluster import run_region_cluster
-from servers import erase_position_record
 from support import fetch_value
 
 
@@ -25,11 +25,10 @@ def wait_for_refusal(cluster, cause):
 
 
 def test_first_site_waits_for_a_site_that_was_added():
-    with run_region_cluster([[1]], "none") as cluster:
+    with reserve_ports(3) as added_port, run_region_cluster([[1]], "none") as cluster:
         first_config_path = shutil.copy(cluster.config_path, cluster.directory / "first.toml")
         cluster.site_count, cluster.regions[2, 1] = 2, 2
-        cluster.run_topology("add-site", "--no-wait", "--nodes",
-                             f"127.0.0.1:{cluster.get_sql_port(2, 1)}")
+        cluster.run_topology("add-site", "--no-wait", "--nodes", f"127.0.0.1:{added_port}")
         cluster.create_node(2, 1)
         cluster.run_topology("wait")
         cluster.insert_items(1)

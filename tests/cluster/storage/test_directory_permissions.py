@@ -7,8 +7,8 @@ import subprocess
 
 import pytest
 
-from local_cluster import wait_until
-from servers import erase_position_record, run_interlock
+from local_cluster import erase_position_record, wait_until
+from servers import run_interlock
 from support import BY_SITE
 
 READ_OWN_SITE = "SELECT count(*) FROM slots WHERE site = 1"

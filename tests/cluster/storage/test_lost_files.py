@@ -9,8 +9,8 @@ import subprocess
 import pytest
 
 from fault_injection import inject_fault
-from local_cluster import EXECUTABLE, wait_until
-from servers import erase_position_record, run_interlock
+from local_cluster import EXECUTABLE, erase_position_record, wait_until
+from servers import run_interlock
 from support import SUCCESS, try_statement
 
 ROW_COUNT = 600
