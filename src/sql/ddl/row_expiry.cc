@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <deque>
 #include <functional>
 #include <iterator>
 #include <span>
@@ -32,6 +33,7 @@ namespace {
 
 constexpr Duration expiry_pass_interval = 10s;
 constexpr std::size_t max_expired_batch_size = 1000;
+constexpr std::size_t max_concurrent_batch_count = 8;     // Of one table.
 constexpr std::uint64_t max_searched_row_count = 50'000;  // In one query without an index.
 // A pass pauses for one interval whenever this many more deletions of single rows have failed.
 constexpr std::size_t max_failed_deletion_count = 1000;
@@ -169,6 +171,8 @@ class ExpiryPass {
   const std::optional<Error>& get_refusal() const { return refusal_; }
 
  private:
+  using KeyList = std::span<const Row>;
+
   Task<> visit_chunks(SiteSpan span, std::uint64_t row_count,
                       Task<> (ExpiryPass::*visit)(SiteSpan)) {
     span.is_chunk = false;
@@ -254,36 +258,56 @@ class ExpiryPass {
 
   // On a busy site, it then sleeps for as long as the batch has taken since `start_time`.
   Task<> delete_batch(std::span<const Row> keys, std::int64_t start_time) {
-    co_await delete_rows(keys, keys.size());
+    co_await delete_rows(keys);
     if (context_.estimate_commit_rate() >= busy_commit_rate) {
       co_await context_.sleep_for(
           std::clamp<Duration>(Duration(context_.read_clock() - start_time), 0s, 1s));
     }
   }
 
-  // Each transaction has at most `max_row_count` of `keys`. A row that a foreign key, a trigger, a
-  // lock or an unreachable site protects must not keep the others.
-  Task<> delete_rows(std::span<const Row> keys, std::uint32_t max_row_count) {
-    while (!keys.empty()) {
-      const std::span<const Row> batch =
-          keys.first(std::min<std::size_t>(keys.size(), sizer_.limit_row_count(max_row_count)));
-      std::optional<Error> failure;
-      try {
-        co_await commit_deletion(batch);
-      } catch (const Error& error) {
-        if (error.code == error_code::stale_catalog || error.code.starts_with("0A")) throw;
-        failure = error;
+  // Batches that had to get smaller run concurrently, unless the last ones have met a conflict.
+  Task<> delete_rows(std::span<const Row> keys) {
+    std::deque<KeyList> pending;
+    if (!keys.empty()) pending.push_back(keys);
+    for (bool has_conflict = false; !pending.empty();) {
+      std::vector<std::pair<KeyList, Task<>>> deletions;
+      while (!pending.empty() &&
+             deletions.size() < (has_conflict ? 1 : max_concurrent_batch_count)) {
+        KeyList& rest = pending.front();
+        const KeyList batch = rest.first(sizer_.limit_row_count(rest.size()));
+        deletions.emplace_back(batch, commit_deletion(batch)).second.start();
+        rest = rest.subspan(batch.size());
+        if (rest.empty()) pending.pop_front();
       }
-      // The routine that does not end may have been replaced.
-      if (failure && is_deadline_error(*failure)) co_await check_catalog();
-      if (failure && BatchSizer::is_caused_by_size(*failure) &&
-          sizer_.record_failure(*failure, batch.size()))
-        continue;
-      keys = keys.subspan(batch.size());
-      if (!failure) continue;
-      Task<> rest =
-          batch.size() > 1 ? delete_rows(batch, (batch.size() + 1) / 2) : skip_row(*failure);
-      co_await rest;
+      std::vector<std::pair<KeyList, Error>> failures;
+      for (auto& [batch, task] : deletions) {
+        try {
+          co_await StartedTask<void>{task};
+        } catch (const Error& error) {
+          if (error.code == error_code::stale_catalog || error.code.starts_with("0A")) throw;
+          failures.emplace_back(batch, error);
+        }
+      }
+      has_conflict = false;
+      for (const auto& [batch, failure] : failures) {
+        has_conflict |= failure.is_retryable() && !BatchSizer::is_caused_by_size(failure);
+        co_await handle_failure(batch, failure, pending);
+      }
+    }
+  }
+
+  // Adds to `pending` what must be tried again. A row that a foreign key, a trigger, a lock or an
+  // unreachable site protects must not keep the others.
+  Task<> handle_failure(KeyList batch, Error failure, std::deque<KeyList>& pending) {
+    // The routine that does not end may have been replaced.
+    if (is_deadline_error(failure)) co_await check_catalog();
+    if (BatchSizer::is_caused_by_size(failure) && sizer_.record_failure(failure, batch.size())) {
+      pending.push_front(batch);
+    } else if (batch.size() > 1) {
+      pending.push_front(batch.subspan(batch.size() / 2));
+      pending.push_front(batch.first(batch.size() / 2));
+    } else {
+      co_await skip_row(std::move(failure));
     }
   }
 

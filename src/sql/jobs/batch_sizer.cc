@@ -28,7 +28,8 @@ bool is_deadline_error(const Error& error) {
 
 bool BatchSizer::is_caused_by_size(const Error& error) {
   return !error.is_raised && (error.code == error_code::program_limit_exceeded ||
-                              is_deadline_error(error) || is_round_limit_error(error));
+                              error.code == error_code::out_of_memory || is_deadline_error(error) ||
+                              is_round_limit_error(error));
 }
 
 std::uint32_t BatchSizer::limit_row_count(std::uint32_t row_count) const {

@@ -7,6 +7,7 @@
 
 #include "sql/execute/program.h"
 #include "sql/execute/row_codec.h"
+#include "sql/expression/evaluator.h"
 #include "sql/logical/tree_summary.h"
 #include "sql/plan/execution.h"
 
@@ -84,9 +85,16 @@ void ChunkBuilder::add_row(std::span<const Value> row) {
   }
   chunk.last_key.swap(key_);
   chunk.rows.add_row(row);
+  // The site computes these values, which can be far larger than the rest of the row.
+  for (const Column& column : table_.columns) {
+    if (!column.generated_value || get_type_info(column.type.id).size > 0) continue;
+    const Value value = evaluate_expression(*column.generated_value,
+                                            {row, {}, execution_.get_context().environment});
+    chunk.generated_bytes += estimate_row_bytes({&value, 1});
+  }
   if (chunk.rows.size() >= max_row_count_ ||
       (!chunk.is_ascending && chunk.rows.size() >= max_point_insert_count) ||
-      chunk.rows.get_bytes().size() >= max_staged_chunk_bytes) {
+      chunk.rows.get_bytes().size() + chunk.generated_bytes >= max_staged_chunk_bytes) {
     stage_chunk(chunk);
   }
 }
@@ -100,6 +108,7 @@ void ChunkBuilder::stage_remaining_rows() {
 void ChunkBuilder::stage_chunk(Chunk& chunk) {
   execution_.use_context([&](StatementContext& context) { return context.stage_rows(chunk.rows); });
   chunk.rows = {};
+  chunk.generated_bytes = 0;
   chunk.is_ascending = true;
 }
 

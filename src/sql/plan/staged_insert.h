@@ -40,7 +40,8 @@ class ChunkBuilder {
   // The rows of one site.
   struct Chunk {
     RowPage rows;
-    std::string last_key;  // Of the site's last row, which may be in an earlier chunk.
+    std::size_t generated_bytes = 0;  // Of the values that `rows` lack.
+    std::string last_key;             // Of the site's last row, which may be in an earlier chunk.
     bool is_ascending = true;
   };
 

@@ -77,3 +77,13 @@ def test_job_that_enlarges_rows_has_no_size_limit(start_cluster, statement):
         SET interlock.dml_mode = 'partitioned'""")
     connection.execute(statement)
     assert fetch_value(connection, "SELECT sum(length(note)) FROM manifests") == 5100 * 14400
+
+
+def test_load_counts_the_size_of_generated_columns(start_cluster):
+    connection = start_cluster().connect()
+    connection.execute("""
+        CREATE TABLE manifests (id integer PRIMARY KEY,
+          note text GENERATED ALWAYS AS (repeat(md5(id::text), 450)) STORED);
+        SET interlock.dml_mode = 'staged'""")
+    connection.execute("INSERT INTO manifests SELECT generate_series(1, 5100)")
+    assert fetch_value(connection, "SELECT sum(length(note)) FROM manifests") == 5100 * 14400
