@@ -4,6 +4,7 @@
 #include <set>
 
 #include "sql/bind/expression_binder.h"
+#include "sql/bind/write_binder.h"
 #include "sql/catalog/generated_name.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/foreign_keys.h"
