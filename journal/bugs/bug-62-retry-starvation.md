@@ -83,5 +83,11 @@ On real processes only the whole release was measured against 0.3.0: `booking` l
 ## Still open
 
 At b8dd0b2c, `simulate --progress-clients --seeds 1002029:1002029` reports `starvation`: 3 sites, 160 ms apart, with 30 ms disks and a first lock timeout of 5 ms.
-A transfer that reconnected for each retry committed after 26.8 s and 31 aborts, against a bound of 26.7 s. Three other clients committed four transfers each meanwhile, so its age did not give it priority.
-Why was not traced. Any change of the code gives the seed another run, so no test keeps it.
+A transfer that reconnected for each retry committed after 26.8 s and 31 aborts, against a bound of 26.7 s. Three other clients committed four transfers each meanwhile.
+
+The seed still failed at 55f51991 (K-31), and a trace of each attempt's rank refuted the guess that reconnecting loses the age. All 31 retries were recognized, with their whole age.
+They lost to *younger* transfers that had borrowed the age of a pattern. Most transfers that committed in its last 20 s had started after it, and ranked as up to 25 s older than they were.
+Some borrowed from the starving transfer itself, and tied with it. Why those patterns outlived the commits of their sites was not traced.
+
+The likely fix is to rank a borrowed age behind any recognized one. That would reverse the guarantee for unrecognized retries, so it needs the 25,000 seeds and the workloads above, and was not tried.
+Most changes of the code give the seed another run, so no test keeps it.
