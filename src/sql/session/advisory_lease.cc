@@ -1,5 +1,7 @@
 #include "sql/session/advisory_lease.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cstdint>
 

@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/task.h"
 #include "base/time.h"
+#include "sql/catalog/database_id.h"
 #include "sql/session/timer_queue.h"
 #include "sql/types/value.h"
 
