@@ -56,6 +56,10 @@ class TriggerBinder {
       for (TriggerBinder* binder : {this, &update})
         insert.reports_whole_rows |= binder->add_reported_calls(node, TriggerSource::upserted_row);
       update.add_calls(node, TriggerSource::after_statement, nulls_, nulls_);
+    } else if (insert.conflict_action == ConflictAction::do_nothing) {
+      // The reports show which rows were skipped, and so the order of the others across the sites.
+      insert.reports_whole_rows = table_.fixed_site == 0 && !list_triggers(false).empty() &&
+                                  (insert.templates.size() > 1 || !write.inputs.empty());
     }
     if (!list_triggers(true).empty()) {
       if (insert.templates.size() > 1) {

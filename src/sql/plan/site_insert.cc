@@ -12,6 +12,7 @@
 #include "sql/plan/staged_insert.h"
 #include "sql/plan/upsert_batches.h"
 #include "sql/types/cast.h"
+#include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
 namespace {
@@ -72,6 +73,7 @@ class RowInsert final : public ProgramWrite, public SingleRoundOperator {
     std::vector<std::uint32_t> row_operations;
     std::optional<PlanTrace::Step> step;
     std::string changed_rows;
+    std::vector<std::size_t> row_hashes;  // See hash_rows().
   };
 
   static Row evaluate_row(const logical::RowTemplate& row, const EvaluationContext& context) {
@@ -206,10 +208,63 @@ class RowInsert final : public ProgramWrite, public SingleRoundOperator {
     for (Chunk& chunk : chunks) submit_chunk(execution, std::move(chunk), submissions);
   }
 
-  static void submit_chunk(Execution& execution, Chunk chunk, Submissions& submissions) {
+  void submit_chunk(Execution& execution, Chunk chunk, Submissions& submissions) const {
     submissions.push_back({execution.submit(std::move(chunk.operations), std::move(chunk.step)),
                            std::move(chunk.row_operations)});
     execution.changed_rows += chunk.changed_rows;
+    report_in_input_order(execution, submissions.back(), chunk.row_hashes);
+  }
+
+  // True for an upsert with AFTER row triggers.
+  bool reports_to_triggers() const {
+    return program_.get_definition().reports_whole_rows && reporter_.runs_at_site();
+  }
+
+  // Covers the values that a site stores as they are proposed.
+  std::size_t hash_row(const Row& row) const {
+    std::string bytes;
+    for (std::size_t position = 0; position < table_.columns.size(); ++position) {
+      const Column& column = table_.columns[position];
+      if (!column.is_hidden && !column.generated_value) append_value(bytes, row[position]);
+    }
+    return std::hash<std::string>{}(bytes);
+  }
+
+  // A site reports each row of DO UPDATE, but none that DO NOTHING skips. The result identifies
+  // those that it has inserted.
+  std::vector<std::size_t> hash_rows(std::span<const Row> rows) const {
+    std::vector<std::size_t> hashes;
+    if (!reports_to_triggers() ||
+        program_.get_definition().conflict_action != ConflictAction::do_nothing)
+      return hashes;
+    for (const Row& row : rows) hashes.push_back(hash_row(row));
+    return hashes;
+  }
+
+  // Merges the changes that the sites of `submission` report, which would follow site by site,
+  // and removes the skipped rows from its `row_operations`.
+  void report_in_input_order(Execution& execution, Submission& submission,
+                             std::span<const std::size_t> row_hashes) const {
+    if (!reports_to_triggers() || submission.row_operations.empty()) return;
+    submission.request->has_known_changes = true;
+    std::vector<std::string_view> unread;
+    for (const proto::OperationResult& result : execution.wait_for(*submission.request))
+      unread.emplace_back(result.changed_rows());
+    ChangedRow change;
+    std::vector<std::uint32_t> written_operations;
+    for (std::size_t index = 0; index < submission.row_operations.size(); ++index) {
+      std::string_view& changes = unread.at(submission.row_operations[index]);
+      if (changes.empty()) continue;
+      std::string_view later_changes = changes;
+      consume_changed_row(later_changes, change);
+      execution.charge_row();
+      if (!row_hashes.empty() && row_hashes[index] != hash_row(change.new_row)) continue;
+      execution.changed_rows += changes.substr(0, changes.size() - later_changes.size());
+      changes = later_changes;
+      if (!change.new_row.empty()) written_operations.push_back(submission.row_operations[index]);
+    }
+    for (const std::string_view changes : unread) execution.changed_rows += changes;
+    submission.row_operations = std::move(written_operations);
   }
 
   void propose_rows(Execution& execution, UpsertBatches& batches, std::span<Row> rows,
@@ -217,12 +272,14 @@ class RowInsert final : public ProgramWrite, public SingleRoundOperator {
     while (true) {
       const std::vector<SiteId> sites = batches.begin_batch(rows);
       Submission& submission = submissions.emplace_back();
+      const std::vector<std::size_t> row_hashes = hash_rows(rows.first(sites.size()));
       SiteOperations operations =
           distribute_rows(rows.first(sites.size()), execution.get_context(), execution.home_site,
                           execution.sites, submission.row_operations, sites);
       std::optional<PlanTrace::Step> step = begin_step(execution);
       if (step) step->sites.insert(sites.begin(), sites.end());
       submission.request = execution.submit(std::move(operations), std::move(step));
+      report_in_input_order(execution, submission, row_hashes);
       batches.end_batch(submission.request, sites);
       rows = rows.subspan(sites.size());
       if (rows.empty()) return;
@@ -264,7 +321,7 @@ class RowInsert final : public ProgramWrite, public SingleRoundOperator {
         must_sample_clock(program_.get_definition())) {
       lock_keys(execution, rows);
     }
-    Chunk chunk{.step = begin_step(execution)};
+    Chunk chunk{.step = begin_step(execution), .row_hashes = hash_rows(rows)};
     for (std::size_t index = 0; chunk.step && index < rows.size(); ++index) {
       const Value& key = rows[index][get_site_column(table_)];
       if (key.is_null()) continue;

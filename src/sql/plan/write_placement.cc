@@ -266,7 +266,8 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
   definition.advances_clock = returning.advances_clock;
   definition.reports_rejected_rows =
       definition.filter && completion != nullptr &&
-      !list_assigned_global_keys(*completion, insert.assignments).empty();
+      (insert.reports_whole_rows ||
+       !list_assigned_global_keys(*completion, insert.assignments).empty());
   const bool is_batch = insert.mode == logical::WriteMode::batch;
   std::vector<ComputedColumn> row_parameters;
   visit_expressions(definition, [&](Expression& expression) {
