@@ -15,6 +15,6 @@ recursive query's results or join them to some other table, because in such case
 For one query with `LIMIT 40`, PostgreSQL 15 makes 40 calls with a nested loop and 300 with a merge join (`test_postgresql_side_effects_below_limit_depend_on_plan`).
 
 **A documented difference.** If a condition with a subquery rejects so many rows that 7 chunks do not fill the LIMIT, the last chunk can exceed the need, and its side effects happen. PostgreSQL stops exactly for a scalar subquery.
-A round for each row would too, which is this bug. Probing the rows before their side effects are computed would avoid both, unless the subquery uses their values. It was not built.
+A round for each row would too, which is this bug. Probing the rows before their side effects are computed would avoid both, unless the subquery uses their values. That was [built later](with_query_computed_unneeded_rows.md).
 
 **Tests.** `tests/cluster/sql/test_with_query_rounds.py`. `test_selective_condition_below_limit_skips_no_row` asserts the documented behaviour.

@@ -123,6 +123,9 @@ GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version
 
 OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& demand) {
   check_stack_depth();
+  if (auto probe = early_probes_.extract(&node))
+    return add_read_ahead(compile(node, demand), node, demand, std::move(probe.mapped()));
+  probe_before_side_effects(node, demand);
   return statements_.contains(&node) ? compile_statement(node, demand)
                                      : compile_query(node, demand);
 }

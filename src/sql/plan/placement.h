@@ -91,6 +91,7 @@ class GatewayCompiler final : public PlanCompiler {
   bool arrange_as_result(const LogicalNode& node, ColumnIds& columns) const;
   Fragment make_fragment(LogicalNode root, const TreeSummary& summary) const;
   bool allows_read_ahead(const LogicalNode& input, bool may_stop_early) const;
+  void probe_before_side_effects(const LogicalNode& node, const Demand& demand);
   ColumnIds allocate_partial_columns(const logical::Group& group);
 
   void configure_lookup(JoinPlan& join, bool may_stop_early) const override;
@@ -119,6 +120,7 @@ class GatewayCompiler final : public PlanCompiler {
   std::shared_ptr<WriteCompletion> completion_ = std::make_shared<WriteCompletion>();
   // The root and the inputs of calls, each with its index if it needs a number.
   absl::flat_hash_map<const LogicalNode*, std::optional<std::uint32_t>> statements_;
+  absl::flat_hash_map<const LogicalNode*, Probe> early_probes_;  // By the node that they follow.
   std::optional<StatementScope> scope_;  // Of the statement that is being compiled.
 };
 

@@ -1,5 +1,7 @@
 // The part of GatewayCompiler that places the reads of one table.
 
+#include <ranges>
+
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
 #include "sql/operators/row_operators.h"
@@ -238,6 +240,41 @@ OperatorPointer GatewayCompiler::place_partial_filter(const LogicalNode& node,
   OperatorPointer read = subqueries.add_subqueries(
       make_sort(make_program_read(std::move(plan), std::move(definition)), std::move(sort_plan)));
   return add_filter(std::move(read), std::move(gateway_conditions), node, input_demand);
+}
+
+// For subqueries in a Filter between a Limit and a projection with side effects, whose rows no
+// read-ahead may take. Unless they use its volatile columns, they are probed for its input.
+void GatewayCompiler::probe_before_side_effects(const LogicalNode& node, const Demand& demand) {
+  const auto* filter = node.get_if<logical::Filter>();
+  if (filter == nullptr || !demand.may_stop_early ||
+      !benefits_from_read_ahead(filter->conditions) ||
+      !summarize(node.inputs[0]).has_side_effects) {
+    return;
+  }
+  ColumnSet used_columns;
+  for (const Expression& condition : filter->conditions) add_used_columns(condition, used_columns);
+  std::vector<ComputedColumn> columns;  // In the reverse of their order.
+  const LogicalNode* source = node.inputs.data();
+  for (; summarize(*source).has_side_effects; source = source->inputs.data()) {
+    if (const auto* limit = source->get_if<logical::Limit>(); limit && !limit->count) continue;
+    const auto* project = source->get_if<logical::Project>();
+    if (project == nullptr) return;
+    for (const ComputedColumn& column : std::views::reverse(project->columns)) {
+      if (!used_columns.contains(column.id)) continue;
+      if (is_volatile(column.value) || has_subquery(column.value)) return;
+      add_used_columns(columns.emplace_back(column).value, used_columns);
+    }
+  }
+  const TreeSummary summary = summarize(node);
+  const auto locks_rows = [](const logical::Scan* scan) {
+    return scan->is_for_update || scan->is_for_share;
+  };
+  if (summary.has_write || std::ranges::any_of(summary.scans, locks_rows)) return;
+  early_probes_[source] = [columns, conditions = filter->conditions](Frame& frame) {
+    for (const auto& [id, value] : std::views::reverse(columns))
+      frame.values[id] = frame.evaluate(value);
+    frame.evaluate_all(conditions);
+  };
 }
 
 // For subqueries in a Filter between a Limit and a WITH query with side effects. Their read-ahead

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/expression/expression_builder.h"
+#include "sql/logical/node_builder.h"
 #include "sql/logical/scope_changes.h"
 #include "sql/logical/tree_summary.h"
 #include "sql/parse/nodes.h"
@@ -83,6 +84,43 @@ bool is_limited_source(const LogicalNode& node, const LogicalNode& reference, bo
          is_limited_source(node.inputs.front(), reference, is_limited || is_limit);
 }
 
+// True if a Limit reads `reference` through a Filter whose scalar subqueries can be probed before
+// the WITH query of `node` has the side effects of a row. Inlined, it then computes no unneeded row
+// and takes no round for each. See GatewayCompiler::probe_before_side_effects().
+bool has_early_probe(LogicalPlan& plan, LogicalNode& node, const LogicalNode& reference) {
+  LogicalNode& query = node.inputs[0];
+  const auto* project = query.get_if<logical::Project>();
+  if (project == nullptr || !is_limited_source(node.inputs[1], reference, false) ||
+      !summarize_tree(plan, query).has_side_effects ||
+      summarize_tree(plan, query.inputs[0]).has_side_effects ||
+      !find_effects(plan, query).write_counts.empty()) {
+    return false;
+  }
+  bool can_probe = true;
+  const LogicalNode* parent = &node.inputs[1];
+  for (; parent->inputs.data() != &reference; parent = parent->inputs.data()) {
+    visit_expressions(*parent, [&](const Expression& root) { can_probe &= !has_subquery(root); });
+  }
+  const auto* filter = parent->get_if<logical::Filter>();
+  if (filter == nullptr || std::ranges::none_of(filter->conditions, has_subquery)) return false;
+  ColumnSet used_columns;
+  for (const Expression& condition : filter->conditions) {
+    used_columns.merge(find_columns(condition));
+    visit_nodes(condition, [&](const Expression& part) {
+      can_probe &= part.kind != ExpressionKind::subquery ||
+                   plan.subqueries[part.index].use == SubqueryUse::scalar;
+    });
+  }
+  const ColumnIds& columns = reference.get_if<logical::TableReference>()->columns;
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    const auto computed = std::ranges::find(
+        project->columns, node.get_if<logical::With>()->columns[index], &ComputedColumn::id);
+    can_probe &= !used_columns.contains(columns[index]) || computed == project->columns.end() ||
+                 (!is_volatile(computed->value) && !has_subquery(computed->value));
+  }
+  return can_probe;
+}
+
 // True if `node` reads `reference` exactly once, and writes each row before it reads the next.
 bool is_row_by_row_source(const LogicalNode& node, const LogicalNode& reference) {
   bool is_below_write = false;
@@ -133,7 +171,7 @@ void inline_common_tables(LogicalPlan& plan, LogicalNode& node, bool is_repeated
     });
     if (reference == nullptr) return;
     const bool feeds_write = is_row_by_row_source(node.inputs[1], *reference);
-    if (with->is_materialized && !feeds_write) return;
+    if (with->is_materialized && !feeds_write && !has_early_probe(plan, node, *reference)) return;
     bool is_fence = with->is_materialized || has_volatile_expression(node.inputs[0]);
     visit_tree(node.inputs[0], [&](LogicalNode& member) {
       if (member.get_if<logical::Project>() == nullptr) return;

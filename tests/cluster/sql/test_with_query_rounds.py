@@ -41,7 +41,9 @@ def test_round_count_is_independent_of_row_count(start_cluster):
             NUMBERED + "SELECT * FROM s JOIN fares USING (site, id) LIMIT 1000",
             NUMBERED + "SELECT * FROM s JOIN fares USING (site, id) WHERE n + number < 0 LIMIT 1",
             NUMBERED + f"SELECT number, {FARE} FROM s LIMIT 1000",
-            NUMBERED + f"SELECT number FROM s WHERE {FARE} < 0 LIMIT 1"):
+            NUMBERED + f"SELECT number FROM s WHERE {FARE} < 0 LIMIT 1",
+            NUMBERED + f"SELECT id FROM s WHERE {FARE} < -number LIMIT 1",
+            NUMBERED.replace("MATERIALIZED", "") + f"SELECT id FROM s WHERE {FARE} < 0 LIMIT 1"):
         plan = "\n".join(line for line, in connection.execute("EXPLAIN ANALYZE " + statement))
         round_counts[statement] = len(re.findall(r"^Round \d+", plan, re.M))
     assert all(0 < count < 20 for count in round_counts.values()), str(round_counts)
@@ -71,7 +73,9 @@ def test_triggers_that_share_a_counter_take_no_round_for_each_row(start_cluster,
     ("SELECT number FROM s JOIN fares USING (site, id) LIMIT 40", 40),
     (f"SELECT number, {FARE} FROM s LIMIT 40", 40),
     (f"SELECT number FROM s WHERE {FARE} > 0 LIMIT 40", 40),
-    (f"SELECT number FROM s WHERE {FARE} % 3 > 0 LIMIT 40", 59)])
+    (f"SELECT number FROM s WHERE {FARE} % 3 > 0 LIMIT 40", 59),
+    (f"SELECT number FROM s WHERE {FARE} % 5 = 0 LIMIT 40", 200),
+    (f"SELECT id FROM s WHERE id > 50 AND {FARE} % 5 = 0 LIMIT 40 OFFSET 1", 255)])
 def test_limit_ends_side_effects(start_cluster, query, row_count):
     connection = create_tables(start_cluster)
     assert len(connection.execute(NUMBERED + query).fetchall()) == 40
@@ -79,9 +83,9 @@ def test_limit_ends_side_effects(start_cluster, query, row_count):
 
 
 def test_selective_condition_below_limit_skips_no_row(start_cluster):
-    """The query needs 200 rows, and may compute all 300 unless the WITH query has the LIMIT."""
+    """The query needs 200 rows. It may compute all 300, because its subquery uses their numbers."""
     connection = create_tables(start_cluster)
-    query = f"SELECT id, number FROM s WHERE {FARE} % 5 = 0 LIMIT 40"
+    query = f"SELECT id, number FROM s WHERE {FARE.replace('s.id', 's.number')} % 5 = 0 LIMIT 40"
     assert connection.execute(NUMBERED + query).fetchall() == [(n, n) for n in range(5, 201, 5)]
     call_count = fetch_value(connection, "SELECT currval('numbers')")
     assert 200 <= call_count <= 300
