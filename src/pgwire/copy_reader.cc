@@ -41,7 +41,7 @@ char read_escape(std::string_view& text) {
 bool may_start_with_byte_order_mark(sql::Type type) {
   if (type.id == sql::TypeId::bytea) return true;
   if (!type.is_enum()) return sql::get_type_info(type.id).category == sql::TypeCategory::string;
-  return std::ranges::any_of(sql::get_enum_type(type.id).labels, [](const std::string& label) {
+  return std::ranges::any_of(sql::get_enum_type(type.id)->labels, [](const std::string& label) {
     return label.starts_with(byte_order_mark);
   });
 }

@@ -23,10 +23,10 @@ Json list_column_names(const sql::Table& table, const std::vector<std::uint32_t>
 }
 
 Json describe_labels(sql::Type type) {
-  const sql::EnumType& definition = sql::get_enum_type(type.id);
+  const auto definition = sql::get_enum_type(type.id);
   Json labels = Json::object();
-  for (std::size_t index = 0; index < definition.labels.size(); ++index) {
-    labels[std::to_string(definition.values[index])] = definition.labels[index];
+  for (std::size_t index = 0; index < definition->labels.size(); ++index) {
+    labels[std::to_string(definition->values[index])] = definition->labels[index];
   }
   return labels;
 }

@@ -275,7 +275,7 @@ RoutineHeader bind_header(const BindContext& context, const PgQuery__CreateFunct
                            stored == nullptr, context.definer_role.has_value());
   }
   const auto record_enum = [&](Type type) {
-    if (type.is_user_defined()) header.bindings.types.insert(get_enum_type(type.id).name);
+    if (type.is_user_defined()) header.bindings.types.insert(get_enum_name(type.id));
   };
   std::ranges::for_each(signature.parameters, record_enum, &RoutineParameter::type);
   record_domains(signature, header);

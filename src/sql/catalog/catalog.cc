@@ -19,7 +19,7 @@ namespace {
 template <typename T>
 std::shared_ptr<const T> find_by_name(const Catalog::ByName<T>& descriptors,
                                       std::string_view name) {
-  const auto entry = descriptors.find(to_absl(name));
+  const auto entry = descriptors.find(name);
   return entry == descriptors.end() ? nullptr : entry->second;
 }
 
@@ -93,7 +93,7 @@ void Catalog::check_size(const CatalogChange& change) const {
   std::size_t byte_count = byte_count_;
   for (const auto& [key, row] : change.writes) {
     const std::string stored_key = make_stored_key(database_id_, key);
-    if (const auto old = row_sizes_->find(stored_key); old != row_sizes_->end())
+    if (const auto old = row_sizes_.find(stored_key); old != row_sizes_.end())
       byte_count -= old->second;
     if (row && range.contains(key)) byte_count += stored_key.size() + row->size();
   }
@@ -154,7 +154,7 @@ std::optional<std::uint32_t> Catalog::find_next_oid() const {
 
 std::vector<std::string> Catalog::list_scoped_keys() const {
   std::vector<std::string> keys;
-  for (const auto& [key, size] : *row_sizes_) {
+  for (const auto& [key, size] : row_sizes_) {
     DatabaseKey parts = split_stored_key(key);
     if (parts.database == database_id_ && parts.relative_key != key)
       keys.push_back(std::move(parts.relative_key));
@@ -184,8 +184,7 @@ SearchPath Catalog::resolve_search_path(std::string_view setting,
 }
 
 bool Catalog::has_schema(std::string_view name) const {
-  return name == public_schema || name == temporary_schema ||
-         contents_->schemas.contains(to_absl(name));
+  return name == public_schema || name == temporary_schema || get_schemas().contains(to_absl(name));
 }
 
 bool Catalog::is_missing_schema(std::string_view name) const {
@@ -199,7 +198,7 @@ QualifiedName Catalog::split_name(std::string_view stored_name) const {
   const std::size_t dot = stored_name.find('.');
   if (dot == std::string_view::npos ||
       (!is_temporary_name(stored_name) &&
-       !contents_->schemas.contains(to_absl(stored_name.substr(0, dot)))))
+       !get_schemas().contains(to_absl(stored_name.substr(0, dot)))))
     return {public_schema, stored_name};
   return {stored_name.substr(0, dot), stored_name.substr(dot + 1)};
 }

@@ -16,6 +16,7 @@
 #include "kv/key_range.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/catalog/sequence.h"
+#include "sql/catalog/shared_map.h"
 #include "sql/catalog/site_map.h"
 #include "sql/parse/relation_name.h"
 
@@ -89,7 +90,7 @@ struct RoleSchemas {
 class Catalog {
  public:
   template <typename T>
-  using ByName = absl::btree_map<std::string, std::shared_ptr<const T>>;
+  using ByName = SharedMap<std::string, std::shared_ptr<const T>>;
 
   // The catalog of a new cluster.
   Catalog() = default;
@@ -145,7 +146,7 @@ class Catalog {
   // True if a new schema could give a meaning to `name`, an element of the setting search_path.
   bool is_missing_schema(std::string_view name) const;
   const absl::btree_set<std::string>& get_schemas() const {
-    return contents_->schemas;
+    return *contents_->schemas;
   }  // Without public.
   // The schema of each installed extension, by the name of the extension.
   const absl::btree_map<std::string, std::string>& get_extensions() const {
@@ -207,7 +208,8 @@ class Catalog {
   const ByName<User>& get_users() const { return users_; }
 
  private:
-  // The objects of one database. The copies of a catalog share those that they do not change.
+  // The objects of one database. The copies of a catalog share those that they do not change, so
+  // one with a session's temporary objects is small.
   struct Contents {
     SequenceSet sequences;
     ByName<Table> tables;
@@ -215,11 +217,12 @@ class Catalog {
     ByName<View> views;
     ByName<UserType> types;
     ByName<ObjectRecord> object_records;
-    absl::btree_set<std::string> schemas;
+    std::shared_ptr<const absl::btree_set<std::string>> schemas =
+        std::make_shared<absl::btree_set<std::string>>();
     absl::btree_map<std::string, std::string> extensions;
     ByName<Access> accesses;  // By relative key.
   };
-  using RowSizes = absl::btree_map<std::string, std::size_t>;  // By stored key, and including it.
+  using RowSizes = SharedMap<std::string, std::size_t>;  // By stored key, and including it.
   class Editor;
 
   std::string resolve_in_path(NameKind kind, QualifiedName name, const SearchPath& path) const;
@@ -236,7 +239,7 @@ class Catalog {
   RoleSchemas role_schemas_;
   ByName<User> users_;
   std::shared_ptr<const TemporaryRows> temporary_rows_;
-  std::shared_ptr<const RowSizes> row_sizes_ = std::make_shared<RowSizes>();
+  RowSizes row_sizes_;
   std::size_t byte_count_ = 0;  // Their sum.
 };
 

@@ -18,7 +18,7 @@ namespace {
 template <typename T>
 void add_descriptor(Catalog::ByName<T>& descriptors, T descriptor) {
   auto shared = std::make_shared<const T>(std::move(descriptor));
-  descriptors[shared->name] = shared;
+  descriptors.insert_or_assign(shared->name, shared);
 }
 
 DatabaseId decode_database_key(std::string_view key) {
@@ -30,15 +30,13 @@ DatabaseId decode_database_key(std::string_view key) {
 // Takes stored keys. The catalog is complete after finish_changes().
 class Catalog::Editor {
  public:
-  explicit Editor(Catalog& catalog)
-      : catalog_(catalog), row_sizes_(std::make_shared<RowSizes>(*catalog.row_sizes_)) {
-    catalog_.row_sizes_ = row_sizes_;
-  }
+  explicit Editor(Catalog& catalog) : catalog_(catalog) {}
 
   void add_row(std::string_view key, std::string_view row) {
     const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
     if (!kind) return;
-    catalog_.byte_count_ += (*row_sizes_)[std::string(key)] = key.size() + row.size();
+    catalog_.row_sizes_.insert_or_assign(std::string(key), key.size() + row.size());
+    catalog_.byte_count_ += key.size() + row.size();
     switch (*kind) {
       case CatalogRowKind::catalog_version:
         catalog_.version_ = load_big_endian(row);
@@ -71,14 +69,16 @@ class Catalog::Editor {
   void remove_row(const std::string& key) {
     const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
     if (!kind) return;
-    if (const auto size = row_sizes_->extract(key)) catalog_.byte_count_ -= size.mapped();
+    if (const auto size = catalog_.row_sizes_.find(key); size != catalog_.row_sizes_.end())
+      catalog_.byte_count_ -= size->second;
+    catalog_.row_sizes_.erase(key);
     const std::string_view suffix = get_catalog_key_suffix(key);
     switch (*kind) {
       case CatalogRowKind::database:
         catalog_.created_databases_.erase(decode_database_key(key));
         return;
       case CatalogRowKind::user:
-        catalog_.users_.erase(to_absl(suffix));
+        catalog_.users_.erase(suffix);
         return;
       case CatalogRowKind::sequence:
         for (const auto& [database, contents] : catalog_.contents_by_database_) {
@@ -114,6 +114,15 @@ class Catalog::Editor {
     return *copy;
   }
 
+  absl::btree_set<std::string>& edit_schemas(DatabaseId database) {
+    auto& copy = schema_copies_[database];
+    if (!copy) {
+      Contents& contents = edit_contents(database);
+      contents.schemas = copy = std::make_shared<absl::btree_set<std::string>>(*contents.schemas);
+    }
+    return *copy;
+  }
+
   // Only a catalog that shows initial_database can take the objects of others.
   Contents& edit_owner(DatabaseId database, std::string_view object_name) {
     if (catalog_.database_id_ != initial_database && database != catalog_.database_id_) {
@@ -129,12 +138,14 @@ class Catalog::Editor {
     if (kind == CatalogRowKind::routine) add_descriptor(edit().routines, decode_routine(row));
     if (kind == CatalogRowKind::view) add_descriptor(edit().views, decode_view(row));
     if (kind == CatalogRowKind::type) add_descriptor(edit().types, decode_user_type(row));
-    if (kind == CatalogRowKind::schema) edit().schemas.insert(name);
+    if (kind == CatalogRowKind::schema) edit_schemas(key.database).insert(name);
     if (kind == CatalogRowKind::extension) edit().extensions[name] = row.substr(schema_row.size());
     if (kind == CatalogRowKind::object_record)
-      edit().object_records[name] = std::make_shared<const ObjectRecord>(decode_object_record(row));
+      edit().object_records.insert_or_assign(
+          name, std::make_shared<const ObjectRecord>(decode_object_record(row)));
     if (kind == CatalogRowKind::access)
-      edit().accesses[key.relative_key] = std::make_shared<Access>(decode_access(row));
+      edit().accesses.insert_or_assign(key.relative_key,
+                                       std::make_shared<Access>(decode_access(row)));
   }
 
   void remove_scoped_row(CatalogRowKind kind, const DatabaseKey& key) {
@@ -143,15 +154,16 @@ class Catalog::Editor {
     if (kind == CatalogRowKind::routine) edit().routines.erase(name);
     if (kind == CatalogRowKind::view) edit().views.erase(name);
     if (kind == CatalogRowKind::type) edit().types.erase(name);
-    if (kind == CatalogRowKind::schema) edit().schemas.erase(name);
+    if (kind == CatalogRowKind::schema) edit_schemas(key.database).erase(name);
     if (kind == CatalogRowKind::extension) edit().extensions.erase(name);
     if (kind == CatalogRowKind::object_record) edit().object_records.erase(name);
     if (kind == CatalogRowKind::access) edit().accesses.erase(key.relative_key);
   }
 
   Catalog& catalog_;
-  const std::shared_ptr<RowSizes> row_sizes_;
-  std::map<DatabaseId, std::shared_ptr<Contents>> copies_;  // No other catalog shares them.
+  // No other catalog shares these.
+  std::map<DatabaseId, std::shared_ptr<Contents>> copies_;
+  std::map<DatabaseId, std::shared_ptr<absl::btree_set<std::string>>> schema_copies_;
 };
 
 Catalog::Catalog(std::span<const KeyValue> rows) {

@@ -10,6 +10,7 @@
 #include "sql/expression/equivalence.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/expression/row_id.h"
+#include "sql/types/enum_type.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -152,6 +153,7 @@ Column decode_column(const proto::Column& encoded) {
                 .sequence_id = encoded.sequence_id(),
                 .is_not_null_inherited = encoded.is_not_null_inherited(),
                 .domain_name = encoded.domain_name()};
+  if (column.type.is_user_defined()) column.enum_definition = get_enum_type(column.type.id);
   if (encoded.has_generated_value())
     column.generated_value = decode_expression(encoded.generated_value());
   if (encoded.has_default_value())
@@ -339,6 +341,17 @@ std::vector<Expression> Index::list_keys(const Table& table) const {
                        : expressions[column - first_expression_column].value);
   }
   return keys;
+}
+
+bool Index::is_searchable() const {
+  bool has_changed_cast = false;
+  const auto find_cast = [&](const Expression& node) {
+    has_changed_cast |= node.kind == ExpressionKind::cast && node.type.id == TypeId::name &&
+                        node.arguments[0].type.id == TypeId::boolean;
+  };
+  for (const StoredExpression& key : expressions) visit_nodes(key.value, find_cast);
+  if (predicate) visit_nodes(predicate->value, find_cast);
+  return state != IndexState::building && !has_changed_cast;
 }
 
 bool Index::covers_rows(std::span<const Expression> conditions) const {

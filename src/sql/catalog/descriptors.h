@@ -21,6 +21,8 @@ enum class KeySpace : std::uint64_t {};
 
 enum class Identity : std::uint8_t { none = 0, by_default = 1, always = 2 };
 
+struct EnumType;
+
 struct Column {
   std::string name;
   Type type;
@@ -39,6 +41,8 @@ struct Column {
   std::string domain_name;  // If not empty, `type` is the base type of this domain.
   // Of a default that is stored only as `default_text`. Absent before cluster version 4.
   std::optional<NameBindings> default_bindings;
+  // Keeps the labels of a decoded `type` in memory. See sql/types/enum_type.h.
+  std::shared_ptr<const EnumType> enum_definition;
 
   // True if each plan binds `default_text`, which calls a session function.
   bool has_text_default() const {
@@ -94,6 +98,9 @@ struct Index {
   std::vector<Expression> list_keys(const Table& table) const;
   // True if it has an entry for every row that satisfies all of `conditions`.
   bool covers_rows(std::span<const Expression> conditions) const;
+  // False if a search may miss rows: the index is being built, or casts a boolean to name, whose
+  // result differs between the entries of release 0.3.1 and later ones.
+  bool is_searchable() const;
   // The columns of the table on which its entries depend. One may occur twice.
   std::vector<std::uint32_t> list_used_columns() const;
   bool uses_column(std::uint32_t column) const;

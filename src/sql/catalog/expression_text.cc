@@ -55,7 +55,7 @@ std::string format_cast_type(const Catalog& catalog, Type type) {
   const std::string_view suffix = type.is_array() ? "[]" : "";
   if (element.id == TypeId::citext) return format_citext_name(catalog).append(suffix);
   if (!type.is_user_defined()) return format_exact_type(type);
-  return catalog.format_name(NameKind::type, get_enum_type(type.id).name).append(suffix);
+  return catalog.format_name(NameKind::type, get_enum_name(type.id)).append(suffix);
 }
 
 bool is_call_of(const Expression& node, std::string_view name) {

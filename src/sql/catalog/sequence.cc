@@ -226,7 +226,7 @@ std::uint64_t get_sequence_id(const Table& table, std::uint32_t column) {
 }
 
 SequenceSet::Pointer SequenceSet::find_by_name(std::string_view name) const {
-  const auto entry = by_name_.find(to_absl(name));
+  const auto entry = by_name_.find(name);
   return entry == by_name_.end() ? nullptr : entry->second;
 }
 
@@ -281,18 +281,22 @@ void SequenceSet::add_implicit_sequences(const Table& table) {
                       .defining_row = encode_version(table.version)};
     sequence.origin.set_value(1);
     sequence.origin.set_first_site(std::max<std::uint32_t>(table.fixed_site, 1));
-    implicit_sequences_[sequence.id] = std::make_shared<const Sequence>(sequence);
+    implicit_sequences_.insert_or_assign(sequence.id, std::make_shared<const Sequence>(sequence));
   }
 }
 
 void SequenceSet::name_implicit_sequences() {
   if (implicit_sequences_.empty()) return;
-  absl::erase_if(by_name_,
-                 [&](const auto& entry) { return implicit_sequences_.contains(entry.second->id); });
+  by_name_.erase_if(
+      [&](const auto& entry) { return implicit_sequences_.contains(entry.second->id); });
   std::vector<Pointer> duplicates;
   for (const auto& [id, sequence] : implicit_sequences_) {
-    by_id_[id] = sequence;
-    if (!by_name_.try_emplace(sequence->name, sequence).second) duplicates.push_back(sequence);
+    by_id_.insert_or_assign(id, sequence);
+    if (by_name_.contains(sequence->name)) {
+      duplicates.push_back(sequence);
+    } else {
+      by_name_.insert_or_assign(sequence->name, sequence);
+    }
   }
   for (const Pointer& duplicate : duplicates) {
     Sequence sequence = *duplicate;
@@ -305,15 +309,15 @@ void SequenceSet::name_implicit_sequences() {
 
 void SequenceSet::add_sequence(Sequence sequence) {
   const auto shared = std::make_shared<const Sequence>(std::move(sequence));
-  by_id_[shared->id] = shared;
-  by_name_.try_emplace(shared->name, shared);
+  by_id_.insert_or_assign(shared->id, shared);
+  if (!by_name_.contains(shared->name)) by_name_.insert_or_assign(shared->name, shared);
 }
 
 void SequenceSet::remove_row(std::string_view key) {
   const auto is_defined = [key](const auto& entry) { return entry.second->defining_key == key; };
-  absl::erase_if(by_id_, is_defined);
-  absl::erase_if(by_name_, is_defined);
-  absl::erase_if(implicit_sequences_, is_defined);
+  by_id_.erase_if(is_defined);
+  by_name_.erase_if(is_defined);
+  implicit_sequences_.erase_if(is_defined);
 }
 
 }  // namespace interlock::sql

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -12,6 +10,7 @@
 #include "base/id_set.h"
 #include "proto/sequence.pb.h"
 #include "sql/catalog/descriptors.h"
+#include "sql/catalog/shared_map.h"
 
 namespace interlock::sql {
 
@@ -87,7 +86,7 @@ class SequenceSet {
   // These return null if there is none.
   Pointer find_by_name(std::string_view name) const;
   Pointer find_by_id(std::uint64_t id) const;
-  const absl::btree_map<std::uint64_t, Pointer>& get_all() const { return by_id_; }
+  const SharedMap<std::uint64_t, Pointer>& get_all() const { return by_id_; }
 
   void add_sequence(Sequence sequence);
   void add_implicit_sequences(const Table& table);
@@ -98,10 +97,9 @@ class SequenceSet {
   void remove_row(std::string_view key);
 
  private:
-  absl::btree_map<std::uint64_t, Pointer> by_id_;
-  absl::btree_map<std::string, Pointer> by_name_;
-  absl::btree_map<std::uint64_t, Pointer>
-      implicit_sequences_;  // By id, with their preferred names.
+  SharedMap<std::uint64_t, Pointer> by_id_;
+  SharedMap<std::string, Pointer> by_name_;
+  SharedMap<std::uint64_t, Pointer> implicit_sequences_;  // By id, with their preferred names.
 };
 
 // Returns `sequence`, with the cluster's `site_count` if it is implicit.

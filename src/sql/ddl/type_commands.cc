@@ -76,7 +76,7 @@ void insert_label(EnumType& definition, std::ptrdiff_t index, std::string_view l
 
 bool is_of_enum(Type type, const UserType& user_type) {
   return !user_type.is_domain && type.is_user_defined() &&
-         get_enum_type(type.id).oid == user_type.column.type.get_oid();
+         get_enum_oid(type.id) == user_type.column.type.get_oid();
 }
 
 bool uses_enum(const Expression& expression, const UserType& type) {
@@ -312,7 +312,7 @@ Task<> alter_enum(SchemaContext& context) {
   const UserType original = get_type(context, {node.type_name, node.n_type_name});
   if (original.is_domain)
     throw_error(error_code::wrong_object_type, "{} is not an enum", original.name);
-  EnumType definition = get_enum_type(original.column.type.id);
+  EnumType definition = *get_enum_type(original.column.type.id);
   if (is_set(node.old_val)) {
     const std::ptrdiff_t index = find_label(definition, node.old_val);
     check_new_label(definition, node.new_val);
@@ -393,7 +393,7 @@ Task<> rename_type(SchemaContext& context) {
     if (check.domain_name == original.name) check.domain_name = updated.name;
   }
   if (!original.is_domain) {
-    EnumType definition = get_enum_type(original.column.type.id);
+    EnumType definition = *get_enum_type(original.column.type.id);
     definition.name = updated.name;
     updated.column.type = intern_enum_type(std::move(definition));
   }

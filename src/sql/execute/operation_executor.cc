@@ -28,6 +28,7 @@
 #include "sql/execute/raw_operations.h"
 #include "sql/execute/sequence_counters.h"
 #include "sql/execute/table_watch.h"
+#include "sql/types/enum_type.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -252,6 +253,10 @@ class Executor final : public kv::OperationExecutor {
   template <typename Map, typename Key>
   typename Map::mapped_type find_cached(const Map& cache, const Key& key) {
     const std::lock_guard lock(mutex_);
+    // An expression does not keep the labels of its enums, but decoding it restores them.
+    if (const std::uint64_t count = get_freed_enum_count();
+        std::exchange(freed_enum_count_, count) != count)
+      clear_caches();
     const auto entry = cache.find(key);
     return entry == cache.end() ? nullptr : entry->second;
   }
@@ -312,10 +317,16 @@ class Executor final : public kv::OperationExecutor {
   void reserve_cache_space(std::size_t byte_count) {
     cached_byte_count_ += byte_count;
     if (cached_byte_count_ <= max_cached_bytes) return;
+    clear_caches();
+    cached_byte_count_ = byte_count;
+  }
+
+  // Requires mutex_.
+  void clear_caches() {
     programs_.clear();
     tables_.clear();
     tables_by_key_space_.clear();
-    cached_byte_count_ = byte_count;
+    cached_byte_count_ = 0;
   }
 
   SequenceCounters sequence_counters_;
@@ -325,6 +336,7 @@ class Executor final : public kv::OperationExecutor {
   const Clock clock_;
   std::mutex mutex_;  // Protects the members below.
   absl::flat_hash_map<std::string, std::shared_ptr<const CachedProgram>> programs_;
+  std::uint64_t freed_enum_count_ = 0;
   // By id and version.
   absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, std::shared_ptr<const Table>>
       tables_;

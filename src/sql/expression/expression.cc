@@ -157,12 +157,12 @@ void encode_type(Type type, proto::Type& encoded) {
   encoded.set_oid(Type(get_encoded_type(type.id)).get_oid());
   encoded.set_modifier(type.modifier);
   if (!type.is_user_defined()) return;
-  const EnumType& definition = get_enum_type(type.id);
+  const auto definition = get_enum_type(type.id);
   proto::EnumType& encoded_definition = *encoded.mutable_enum_type();
-  encoded_definition.set_name(definition.name);
-  encoded_definition.set_oid(definition.oid);
-  encoded_definition.mutable_labels()->Add(definition.labels.begin(), definition.labels.end());
-  encoded_definition.mutable_values()->Add(definition.values.begin(), definition.values.end());
+  encoded_definition.set_name(definition->name);
+  encoded_definition.set_oid(definition->oid);
+  encoded_definition.mutable_labels()->Add(definition->labels.begin(), definition->labels.end());
+  encoded_definition.mutable_values()->Add(definition->values.begin(), definition->values.end());
 }
 
 Type decode_type(const proto::Type& encoded) {

@@ -25,7 +25,7 @@ Table get_recovered_table(RecoveryStep& step, std::uint64_t id) {
 // it, `change` gets a copy with the name `copy_name`.
 TypeId find_or_copy_enum(const Catalog& catalog, TypeId id, const std::string& copy_name,
                          CatalogChange& change) {
-  EnumType definition = get_enum_type(id);
+  EnumType definition = *get_enum_type(id);
   for (const auto& [name, type] : catalog.get_types()) {
     if (!type->is_domain && definition.oid == type->column.type.get_oid())
       return type->column.type.id;

@@ -29,7 +29,7 @@ std::size_t measure_padded_bytes(const Value& value, Type type) {
     const auto [lower, upper] = RangeCuts(value);
     return delimiter_bytes + measure_bound(lower) + measure_bound(upper);
   }
-  if (type.is_enum()) return delimiter_bytes + 2 * get_enum_type(type.id).get_label(value).size();
+  if (type.is_enum()) return delimiter_bytes + 2 * get_enum_type(type.id)->get_label(value).size();
   if (value.get_kind() != ValueKind::array) {
     return delimiter_bytes + 2 * value.get_string().size() +
            std::max<std::size_t>(value.get_padding(),

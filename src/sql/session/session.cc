@@ -113,12 +113,24 @@ const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& state
 }
 
 // Returns what select_plan() would without planning, or null.
-const std::shared_ptr<const Statement>* Session::find_current_plan(
-    const CachedStatement& statement) {
+const std::shared_ptr<const Statement>* Session::find_current_plan(CachedStatement& statement) {
   if (is_in_large_step_ || catalog_.get_pinned()) return nullptr;
-  const std::shared_ptr<const Statement>* plan = statement.find_plan(
-      get_unrecorded_catalog(), [this](const Table& table) { return estimate_row_count(table); });
+  const std::shared_ptr<const Catalog>& catalog = get_unrecorded_catalog();
+  const std::shared_ptr<const Statement>* plan =
+      select_plan_owner(statement, catalog).find_plan(catalog, [this](const Table& table) {
+        return estimate_row_count(table);
+      });
   return plan == nullptr || needs_role_plan((*plan)->get_description()) ? nullptr : plan;
+}
+
+CachedStatement& Session::select_plan_owner(CachedStatement& statement,
+                                            const std::shared_ptr<const Catalog>& catalog) {
+  if (!catalog->has_temporary_objects() || !statement.has_plan_per_catalog()) return statement;
+  if (!private_plans_) {
+    private_plans_ = std::make_unique<PrivatePlans>(
+        engine_.environment.get_query_resources().get_cursor_memory());
+  }
+  return private_plans_->get_copy(statement, catalog);
 }
 
 double Session::estimate_row_count(const Table& table) {
@@ -180,16 +192,22 @@ const std::shared_ptr<const Statement>& Session::select_plan(CachedStatement& st
 
 const std::shared_ptr<const Statement>& Session::plan_with_catalog(
     CachedStatement& statement, const std::shared_ptr<const Catalog>& catalog) {
+  CachedStatement& owner = select_plan_owner(statement, catalog);
   try {
-    const std::shared_ptr<const Statement>& plan = statement.get_plan(
-        catalog, [this](const Table& table) { return estimate_row_count(table); });
-    engine_.statement_cache.count_plan_bytes(statement.take_uncounted_bytes());
+    const std::shared_ptr<const Statement>& plan =
+        owner.get_plan(catalog, [this](const Table& table) { return estimate_row_count(table); });
+    if (&owner == &statement) {
+      engine_.statement_cache.count_plan_bytes(statement.take_uncounted_bytes());
+    } else {
+      private_plans_->add_bytes(owner.take_uncounted_bytes());
+      statement.set_plan_bytes(owner.get_plan_bytes());
+    }
     const StatementDescription& description = plan->get_description();
     catalog_.record_description(description);
     if (!needs_role_plan(description)) return plan;
-    return statement.get_role_plan(catalog, authorization_.get_current_role());
+    return owner.get_role_plan(catalog, authorization_.get_current_role());
   } catch (const Error&) {
-    catalog_.set_failed_names(statement.take_failed_names());
+    catalog_.set_failed_names(owner.take_failed_names());
     throw;
   }
 }
@@ -463,6 +481,8 @@ void Session::end_batch() {
   row_limit_ = 0;
   is_single_query_ = may_stage_rows_ = has_partial_commit_ = false;
   size_limit_error_.reset();
+  if (private_plans_ && (!temporary_schema_.get_objects() || private_plans_->is_too_large()))
+    private_plans_.reset();
   catalog_.end_batch();
   scheduler_.end_batch();
   repeat_count_ = 0;

@@ -17,6 +17,7 @@
 #include "sql/session/authorization.h"
 #include "sql/session/engine.h"
 #include "sql/session/lock_timeout_repeater.h"
+#include "sql/session/private_plans.h"
 #include "sql/session/scheduler.h"
 #include "sql/session/sequence_functions.h"
 #include "sql/session/sequence_history.h"
@@ -225,7 +226,7 @@ class Session {
  private:
   static inline const RoutineScope empty_scope;
 
-  const std::shared_ptr<const Statement>* find_current_plan(const CachedStatement& statement);
+  const std::shared_ptr<const Statement>* find_current_plan(CachedStatement& statement);
   double estimate_row_count(const Table& table);
   bool needs_role_plan(const StatementDescription& description);
   const std::shared_ptr<const Statement>& select_plan(CachedStatement& statement);
@@ -252,6 +253,9 @@ class Session {
   bool has_deadline() const { return transaction_.is_open(); }
   Task<Error> confirm_failure(Error error);
   void end_batch();
+  // Returns `statement`, or the copy that has this session's plan for `catalog`.
+  CachedStatement& select_plan_owner(CachedStatement& statement,
+                                     const std::shared_ptr<const Catalog>& catalog);
 
   // Defined in transaction_control.cc.
   Task<> execute_transaction_control(const PgQuery__TransactionStmt& statement);
@@ -295,6 +299,7 @@ class Session {
     bool is_for_definer = false;
     std::shared_ptr<const Catalog> catalog;
   };
+  std::unique_ptr<PrivatePlans> private_plans_;  // Null without temporary objects.
   mutable ResolvedCatalog resolved_;
   mutable ResolvedCatalog resolved_in_routine_;
   mutable ResolvedCatalog resolved_snapshot_;  // For an older catalog that the transaction reads.

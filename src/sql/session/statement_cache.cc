@@ -199,9 +199,7 @@ const std::shared_ptr<const Statement>* CachedStatement::find_plan(
   const bool is_current = !plan_catalog_.owner_before(catalog) &&
                           !catalog.owner_before(plan_catalog_) &&
                           std::ranges::none_of(row_counts_, is_outdated);
-  if (is_current) return &plan_;
-  const auto entry = private_plans_.find(catalog);
-  return entry != private_plans_.end() ? &entry->second : nullptr;
+  return is_current ? &plan_ : nullptr;
 }
 
 const std::shared_ptr<const Statement>& CachedStatement::get_plan(
@@ -214,7 +212,6 @@ const std::shared_ptr<const Statement>& CachedStatement::get_plan(
     description.parameter_types = declared_types_;
     return plan_ = make_description_only(std::move(description));
   }
-  const bool is_private = catalog->has_temporary_objects();
   std::vector<std::pair<const Table*, double>> row_counts;
   // Another session may replace `catalog` while a large statement is prepared.
   std::weak_ptr<const Catalog> used_catalog = catalog;
@@ -226,8 +223,6 @@ const std::shared_ptr<const Statement>& CachedStatement::get_plan(
     plan = prepare_plan(catalog, record_estimate, std::nullopt);
   });
   uncounted_bytes_ += plan_bytes_;
-  std::erase_if(private_plans_, [](const auto& entry) { return entry.first.expired(); });
-  if (is_private) return private_plans_[used_catalog] = std::move(plan);
   plan_ = std::move(plan);
   shared_memory_.reset();
   row_counts_ = std::move(row_counts);

@@ -54,6 +54,9 @@ class CachedStatement {
   StatementKind get_kind() const { return kind_; }
   // True if it needs Session::prepare_catalog(). A schema change loads the catalog itself.
   bool uses_catalog() const { return uses_catalog_; }
+  bool has_plan_per_catalog() const {
+    return kind_ == StatementKind::planned || has_query_parameters_;
+  }
   CatalogUse get_catalog_use() const {
     return kind_ == StatementKind::planned ? CatalogUse::execution : CatalogUse::description;
   }
@@ -79,6 +82,11 @@ class CachedStatement {
   // '2030-01-01 12:00' or 'today', in `time_zone` and at `timestamp`.
   std::shared_ptr<CachedStatement> fix_parameter_types(std::span<const Type> types) const;
   std::shared_ptr<CachedStatement> fix_literals(TimeZone time_zone, std::int64_t timestamp) const;
+  // True if `other` has the same parse tree, and binds it in the same way.
+  bool has_same_plans(const CachedStatement& other) const {
+    return parsed_.node == other.parsed_.node && declared_types_ == other.declared_types_ &&
+           literal_environment_ == other.literal_environment_;
+  }
   // Requires DECLARE.
   const std::shared_ptr<CachedStatement>& get_cursor_query();
   StatementTotalsCache& get_totals_cache() { return totals_cache_; }
@@ -86,6 +94,7 @@ class CachedStatement {
   const std::vector<Type>& get_declared_types() const { return declared_types_; }
   // Returns the size of its latest plan.
   std::size_t get_plan_bytes() const { return plan_bytes_; }
+  void set_plan_bytes(std::size_t byte_count) { plan_bytes_ = byte_count; }  // See PrivatePlans.
   // The reservation of those bytes, which the connections that keep this statement share. A new
   // plan has none.
   std::weak_ptr<MemoryReservation>& get_shared_memory() { return shared_memory_; }
@@ -93,9 +102,6 @@ class CachedStatement {
   std::size_t take_uncounted_bytes() { return std::exchange(uncounted_bytes_, 0); }
 
  private:
-  bool has_plan_per_catalog() const {
-    return kind_ == StatementKind::planned || has_query_parameters_;
-  }
   std::shared_ptr<const Statement> prepare_plan(std::shared_ptr<const Catalog> catalog,
                                                 RowCountEstimator estimate_row_count,
                                                 std::optional<std::string> role);
@@ -112,9 +118,6 @@ class CachedStatement {
   std::map<std::weak_ptr<const Catalog>, std::map<std::string, std::shared_ptr<const Statement>>,
            std::owner_less<>>
       role_plans_;
-  // For catalogs with temporary objects, which must not replace the plan of the other sessions.
-  std::map<std::weak_ptr<const Catalog>, std::shared_ptr<const Statement>, std::owner_less<>>
-      private_plans_;
   std::weak_ptr<const Catalog> plan_catalog_;  // Weak, or every old catalog would stay in memory.
   // What `plan_` assumes. The tables belong to `plan_catalog_`.
   std::vector<std::pair<const Table*, double>> row_counts_;

@@ -131,7 +131,8 @@ void list_enum_labels(const CatalogSnapshot& snapshot, SystemRows& rows) {
   for (const CatalogObject& object : snapshot.get_objects()) {
     if (object.kind != ObjectClass::type || object.type->is_domain) continue;
     double order = 0;
-    for (const std::string& label : get_enum_type(object.type->column.type.id).labels) {
+    const auto definition = get_enum_type(object.type->column.type.id);
+    for (const std::string& label : definition->labels) {
       rows.add_row({{"oid", ++oid},
                     {"enumtypid", object.oid},
                     {"enumsortorder", Value(++order)},

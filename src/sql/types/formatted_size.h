@@ -24,7 +24,7 @@ inline bool has_expanding_elements(Type type) {
   constexpr int max_short_element_bytes = 28;
   const Type element = type.get_element();
   if (element.is_enum()) {
-    return std::ranges::any_of(get_enum_type(element.id).labels, [](const std::string& label) {
+    return std::ranges::any_of(get_enum_type(element.id)->labels, [](const std::string& label) {
       return label.size() > max_short_element_bytes;
     });
   }

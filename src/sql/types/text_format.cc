@@ -138,7 +138,7 @@ std::optional<Value> parse_value(std::string_view text, Type full_type,
     case TypeId::unknown:
       return Value(std::string(text));
     default:
-      if (full_type.is_enum()) return get_enum_type(type).parse_label(text);
+      if (full_type.is_enum()) return get_enum_type(type)->parse_label(text);
       if (full_type.is_range()) return parse_text_range(text, type, environment);
       if (full_type.is_vector()) return parse_vector(text, full_type, environment);
       if (full_type.is_object_reference()) {
@@ -261,7 +261,7 @@ void append_text(std::string& output, const Value& value, Type type, const TimeZ
     default:
       if (type.is_enum() || type.is_object_reference()) {
         output +=
-            type.is_enum() ? get_enum_type(type.id).get_label(value) : get_referenced_name(value);
+            type.is_enum() ? get_enum_type(type.id)->get_label(value) : get_referenced_name(value);
         return;
       }
       if (value.get_kind() == ValueKind::array) {

@@ -135,7 +135,7 @@ void check_modifier(std::string_view description, int value, int min, int max) {
 
 std::uint32_t Type::get_oid() const {
   if (id == TypeId::opaque_text) return static_cast<std::uint32_t>(TypeId::text);
-  return is_user_defined() ? get_enum_type(id).oid + (is_array() ? 1 : 0)
+  return is_user_defined() ? get_enum_oid(id) + (is_array() ? 1 : 0)
                            : static_cast<std::uint32_t>(id);
 }
 
