@@ -110,6 +110,7 @@ BindContext BindContext::make_nested(std::string_view description,
   context.is_within_definition = is_definition_only();
   context.definer_role = context.relation_role = definer_role;
   context.has_sequence_access = has_sequence_access;
+  context.is_in_volatile_routine = is_in_volatile_routine;
   context.path_frame = path_frame;
   context.assumptions = assumptions;
   context.routine_search_path = routine_search_path;

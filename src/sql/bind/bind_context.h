@@ -222,6 +222,7 @@ struct BindContext {
   std::optional<SearchPath> unfiltered_routine_path;  // With the schemas that lack USAGE.
   ScopeAssumptions* assumptions = nullptr;  // Of the routine's statement that is being bound.
   bool has_sequence_access = false;         // For generated text: see SequenceCheck::none.
+  bool is_in_volatile_routine = false;
   bool is_trigger = false;  // Its creator needed EXECUTE on the function, so its callers do not.
 };
 

@@ -69,6 +69,19 @@ bool is_valid_body(const std::string& source, bool is_plpgsql) {
   return true;
 }
 
+// Returns the name with its schema, if the call `token` would otherwise change its meaning.
+std::optional<std::string> qualify_version_0_call(const Token& token, const Catalog& catalog,
+                                                  const SearchPath& path) {
+  const std::string name = get_identifier(token);
+  if (!is_version_5_name(name)) return std::nullopt;
+  const auto routine =
+      catalog.find_routine(catalog.resolve_name(NameKind::routine, {"", name}, path));
+  if (!routine ||
+      !RolePrivileges(catalog, get_access(catalog, identify_object(*routine)).owner).is_superuser())
+    return std::nullopt;
+  return catalog.format_qualified_name(routine->name);
+}
+
 bool is_xid_type(Type type) { return type.id == TypeId::xid || type.id == TypeId::xid_array; }
 
 void use_new_type(const BindContext& context, Type type) {
@@ -85,6 +98,18 @@ std::string_view find_version_5_feature(Type type) {
   if (category == TypeCategory::bit_string) return "a bit string";
   if (category == TypeCategory::caseless_string) return "the type citext";
   return category == TypeCategory::network ? "a network address type" : "";
+}
+
+bool is_version_5_name(std::string_view name) {
+  constexpr auto function_names = std::to_array<std::string_view>(
+      {"abbrev",  "bit_count",         "broadcast", "family",          "get_bit",
+       "host",    "hostmask",          "isempty",   "lower_inc",       "lower_inf",
+       "masklen", "netmask",           "network",   "overlaps",        "pg_current_wal_lsn",
+       "pg_lsn",  "pg_my_temp_schema", "pg_notify", "pg_wal_lsn_diff", "range_merge",
+       "set_bit", "set_masklen",       "upper_inc", "upper_inf"});
+  const std::optional<TypeId> type = find_type_by_name(name);
+  return std::ranges::count(function_names, name) != 0 ||
+         (type && !find_version_5_feature(*type).empty());
 }
 
 void require_version_5(const BindContext& context, std::string_view feature) {
@@ -125,7 +150,8 @@ Expression use_call_result(const BindContext& context, Expression result, int lo
 
 // The parser of PL/pgSQL keeps no locations. So the parser decides whether a word is a call, a type
 // or a label by accepting or refusing the body with a replacement that is valid only for one.
-std::string add_version_0_casts(std::string_view source, bool is_plpgsql) {
+std::string add_version_0_casts(std::string_view source, bool is_plpgsql, const Catalog& catalog,
+                                const SearchPath& path) {
   std::vector<Token> tokens;
   Lexer lexer(source);
   for (Token token = lexer.read_token(); token.kind != TokenKind::end; token = lexer.read_token())
@@ -148,6 +174,10 @@ std::string add_version_0_casts(std::string_view source, bool is_plpgsql) {
     if (token.is_symbol(')') && !enclosing_calls.empty()) enclosing_calls.pop_back();
     if (token.is_keyword("xid") && accepts_replacement(token.text, "national character varying"))
       replace_part(token.text, "int8");
+    if (index + 1 < tokens.size() && tokens[index + 1].is_symbol('(') && !previous.is_symbol('.')) {
+      const std::optional<std::string> name = qualify_version_0_call(token, catalog, path);
+      if (name && accepts_replacement(token.text, *name)) replace_part(token.text, *name);
+    }
     const std::size_t token_count = measure_name_call(std::span(tokens).subspan(index));
     if (token_count == 0) continue;
     index += token_count - 1;

@@ -15,6 +15,9 @@ void require_version_5(const BindContext& context, std::string_view feature);
 
 // Returns the `feature` for a type that had no earlier form, or an empty string.
 std::string_view find_version_5_feature(Type type);
+// True if `name` is a function or type of pg_catalog that was not built in under BinderVersion::v0.
+// Text of that version calls a user's routine of that name as it did then.
+bool is_version_5_name(std::string_view name);
 // Records what the type of a parameter needs.
 void use_parameter_type(const BindContext& context, Type type);
 
@@ -27,7 +30,9 @@ Expression use_call_result(const BindContext& context, Expression result, int lo
 
 // Returns `source`, a routine's body in the form AS '...' under BinderVersion::v0, with casts of
 // current_user and its like to text, and with int8 for the type xid. A void result gets no cast:
-// where its type matters, the body fails with an error.
-std::string add_version_0_casts(std::string_view source, bool is_plpgsql);
+// where its type matters, the body fails with an error. A call of a superuser's routine that `path`
+// finds gets its schema if it is_version_5_name().
+std::string add_version_0_casts(std::string_view source, bool is_plpgsql, const Catalog& catalog,
+                                const SearchPath& path);
 
 }  // namespace interlock::sql

@@ -220,7 +220,9 @@ std::shared_ptr<const Routine> ExpressionBinder::find_called_routine(
 
 bool ExpressionBinder::takes_call(const Routine& routine, const PgQuery__FuncCall& call) {
   const std::string_view name = get_function_name(call);
-  const bool is_builtin = is_builtin_name(context_, name, call.n_args);
+  const bool is_later_name =
+      context_.binder_version == BinderVersion::v0 && is_version_5_name(name);
+  const bool is_builtin = !is_later_name && is_builtin_name(context_, name, call.n_args);
   if (!is_builtin && !may_be_catalog_call(name, call)) return true;
   const NameBindings* bindings = context_.stored_bindings;
   const bool is_recorded = bindings != nullptr && bindings->routines.contains(routine.name);
@@ -236,7 +238,8 @@ bool ExpressionBinder::takes_call(const Routine& routine, const PgQuery__FuncCal
     return false;
   }
   // A superuser may supply a function of pg_catalog that does not exist here.
-  const bool is_supported = is_builtin || is_window_function(name) || find_type_by_name(name);
+  const bool is_supported =
+      is_builtin || is_window_function(name) || (!is_later_name && find_type_by_name(name));
   if (!is_supported &&
       (is_recorded || RolePrivileges(context_.catalog,
                                      get_access(context_.catalog, identify_object(routine)).owner)

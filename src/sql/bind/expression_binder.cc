@@ -7,6 +7,7 @@
 #include "base/stack_guard.h"
 #include "sql/bind/binder_versions.h"
 #include "sql/bind/column_origins.h"
+#include "sql/bind/object_literals.h"
 #include "sql/bind/plpgsql_variables.h"
 #include "sql/bind/text_references.h"
 #include "sql/expression/evaluator.h"
@@ -222,6 +223,9 @@ Expression ExpressionBinder::resolve_unknown(Expression value) {
 Expression ExpressionBinder::cast_expression(Expression operand, Type type,
                                              CastContext cast_context) {
   if (type.is_object_reference() && operand.type != type) {
+    if (operand.kind == ExpressionKind::constant && operand.type.id == TypeId::unknown &&
+        !operand.value.is_null())
+      use_object_literal(context_, type, operand);
     // The function that has the type's name takes an object's name, or the digits of its OID.
     if (operand.type.id != TypeId::unknown &&
         get_type_info(operand.type.id).category != TypeCategory::string) {

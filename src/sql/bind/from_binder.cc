@@ -215,6 +215,7 @@ class FromBinder {
       range.system_table_oid = table->oid;
       logical::ExternalScan scan{
           context_.system_objects.bind_scope(*table, context_.use_routine_scope())};
+      scan.is_in_volatile_routine = context_.is_in_volatile_routine;
       for (const ResultColumn& column : table->columns) {
         range.columns.push_back({column.name, context_.allocate_column(column.type)});
         scan.columns.push_back(range.columns.back().value.index);

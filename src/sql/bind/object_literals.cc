@@ -6,12 +6,14 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <tuple>
 #include <utility>
 #include <vector>
 
 #include "base/error.h"
 #include "sql/catalog/overloads.h"
+#include "sql/catalog/role_privileges.h"
 #include "sql/catalog/temporary_objects.h"
 #include "sql/parse/lexer.h"
 #include "sql/parse/quoting.h"
@@ -50,7 +52,8 @@ NameOperand find_name_operand(const Node& node) {
   if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && node.func_call->n_args != 0) {
     const auto [schema, name] =
         get_qualified_name({node.func_call->funcname, node.func_call->n_funcname});
-    if ((schema.empty() || is_system_schema(schema)) && takes_relation_name(name))
+    if ((schema.empty() || is_system_schema(schema)) &&
+        (takes_relation_name(name) || name == "regclass"))
       return {node.func_call->args[0]};
   } else if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
     const PgQuery__TypeName& type = *node.type_cast->type_name;
@@ -62,6 +65,11 @@ NameOperand find_name_operand(const Node& node) {
       return {node.type_cast->arg, NameKind::routine, is_array};
   }
   return {};
+}
+
+NameKind get_name_kind(Type type) {
+  if (type.id == TypeId::regclass) return NameKind::relation;
+  return type.id == TypeId::regtype ? NameKind::type : NameKind::routine;
 }
 
 // Returns nullopt for an OID, a built-in type, or text that only its evaluation can refuse.
@@ -187,6 +195,51 @@ void record_object_literals(const Node& node, const Catalog& catalog, NameBindin
         !bindings.search_path.empty())
       throw_error(error_code::undefined_table, "relation \"{}\" does not exist", stored_name);
   }
+}
+
+void use_object_literal(const BindContext& context, Type type, Expression& literal) {
+  if (type.id != TypeId::regclass && type.id != TypeId::regtype && type.id != TypeId::regproc &&
+      type.id != TypeId::regprocedure)
+    return;  // No definition depends on a role or a schema that it names.
+  if (context.text_references != nullptr)
+    context.text_references->object_literals[static_cast<int>(literal.index)] = type;
+  if (context.stored_bindings == nullptr) return;
+  // Release 0.4.0 stored text without add_object_casts(). It keeps its own search path.
+  const std::optional<ObjectLiteral> parsed =
+      parse_literal(get_name_kind(type), literal.value.get_string());
+  if (!parsed || !parsed->schema.empty()) return;
+  const Catalog& catalog = context.catalog;
+  const std::string name =
+      catalog.resolve_bound_name(parsed->kind, {"", parsed->name}, *context.stored_bindings);
+  if (catalog.has_object(parsed->kind, name))
+    literal.value = Value(catalog.format_qualified_name(name) + parsed->suffix);
+}
+
+std::string add_object_casts(const BindContext& context, const std::string& role, std::string text,
+                             ReferenceCollector collect_text_references) {
+  const auto is_lookup = [](const auto& entry) { return entry.second.starts_with("reg"); };
+  if (std::ranges::none_of(context.shared->subquery_texts, is_lookup)) return text;
+  const ParsedStatement parsed = parse_query(text).front();
+  BindBudget budget;
+  const TextReferences references =
+      collect_text_references({context.catalog, context.system_objects, budget}, *parsed.node);
+  const std::map<int, ObjectConstant> known = list_object_constants(*parsed.node);
+  for (const auto& [location, type] : std::views::reverse(references.object_literals)) {
+    if (known.contains(location)) continue;
+    const std::string_view constant =
+        parsed.query.substr(location, measure_constant(parsed.query.substr(location)));
+    const auto literal =
+        parse_literal(get_name_kind(type), parse_stored_text(constant).node->a_const->sval->sval);
+    if (literal && !literal->schema.empty()) {
+      RolePrivileges(context.catalog, role)
+          .check_schema_usage(
+              context.catalog.resolve_name(literal->kind, {literal->schema, literal->name}));
+    }
+    const std::size_t end = location + constant.size();
+    const bool precedes_word = end < text.size() && absl::ascii_isalpha(text[end]);
+    text.insert(end, fmt::format("::{}{}", format_type(type), precedes_word ? " " : ""));
+  }
+  return text;
 }
 
 ParsedStatement rewrite_object_literals(

@@ -6,7 +6,9 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/bind/bind_context.h"
 #include "sql/bind/system_objects.h"
+#include "sql/bind/text_references.h"
 #include "sql/catalog/catalog.h"
 #include "sql/parse/nodes.h"
 #include "sql/parse/parser.h"
@@ -21,6 +23,17 @@ namespace interlock::sql {
 // within a SECURITY DEFINER routine.
 void record_object_literals(const Node& node, const Catalog& catalog, NameBindings& bindings,
                             bool is_new, bool is_definer = false);
+
+// Called where the binder converts the string constant `literal` to `type`, such as regclass.
+void use_object_literal(const BindContext& context, Type type, Expression& literal);
+
+using ReferenceCollector = absl::FunctionRef<TextReferences(const BindContext&, const Node&)>;
+
+// The other functions find object literals without binding the text. So this returns the statement
+// `text` of a new definition with a cast for each literal that only its use converts, as the
+// argument of a routine. `context` has just bound the text for `role`.
+std::string add_object_casts(const BindContext& context, const std::string& role, std::string text,
+                             ReferenceCollector collect_text_references);
 
 // Returns `parsed`, a single statement, with `format_name(kind, stored_name)` in each object
 // literal.

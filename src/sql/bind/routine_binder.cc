@@ -263,6 +263,32 @@ BoundQuery bind_body(BindContext& context, const PgQuery__CreateFunctionStmt& no
   return query;
 }
 
+// As in PostgreSQL, a dump can restore a body with a syntax error, which an earlier release may
+// have accepted.
+void check_program(const char* source_text, bool checks_syntax) {
+  try {
+    plpgsql::parse_program(source_text);
+  } catch (const Error& error) {
+    if (checks_syntax || error.code != error_code::syntax_error) throw;
+  }
+}
+
+// Returns TextReferences::object_literals of the default arguments and of the bound body.
+TextReferences collect_routine_literals(const BindContext& context, const Routine& routine,
+                                        const PgQuery__CreateFunctionStmt& node) {
+  TextReferences references =
+      collect_references(context, routine.header.value().bindings, [&](BindContext& nested) {
+        const Signature signature = bind_signature(nested, node, &routine);
+        for (std::size_t index = 0; index < signature.defaults.size(); ++index) {
+          if (signature.defaults[index] != nullptr) bind_default_argument(nested, signature, index);
+        }
+      });
+  if (node.sql_body != nullptr)
+    references.object_literals.merge(
+        collect_body_references(context, routine, node).object_literals);
+  return references;
+}
+
 // Gives `context` the search path with which the routine `stored_name` runs, if it has its own.
 void apply_search_path(BindContext& context, std::string_view stored_name,
                        const Signature& signature) {
@@ -282,6 +308,7 @@ void bind_in_routine(BindContext& context, const Signature& signature,
   ScopeAssumptions assumptions;
   context.assumptions = &assumptions;
   context.shared->has_routine = true;
+  context.is_in_volatile_routine |= signature.is_volatile;
   begin_statement(context);
   context.update_search_path();
   const bool was_write = std::exchange(context.shared->is_write, false);
@@ -444,12 +471,25 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
   }
   // As in PostgreSQL, the names in a PL/pgSQL body need not exist yet.
   if (signature.is_plpgsql) {
-    plpgsql::parse_program(signature.source_text);
+    check_program(signature.source_text, checks_body);
   } else if (checks_body || node.sql_body != nullptr) {
     bind_body(nested, node, signature);
   }
-  return {std::move(stored_name), node.is_procedure != 0, std::move(signature.parameters),
-          std::string(text),      std::move(bindings),    std::move(header)};
+  Routine routine{std::move(stored_name), node.is_procedure != 0, std::move(signature.parameters),
+                  std::string(text),      std::move(bindings),    std::move(header)};
+  if (routine.bindings) routine.bindings->binder_version = context.binder_version;
+  routine.header->bindings.binder_version = context.binder_version;
+  const std::string cast_text = add_object_casts(
+      context, context.text_owner.value(), routine.definition,
+      [&](const BindContext& probe, const Node& root) {
+        return collect_routine_literals(probe, routine, *root.create_function_stmt);
+      });
+  if (cast_text == text) return routine;
+  const ParsedStatement cast = parse_query(cast_text).front();
+  BindContext cast_context = context;
+  cast_context.query = {};
+  return bind_routine_definition(cast_context, *cast.node->create_function_stmt, cast_text,
+                                 checks_body);
 }
 
 TextReferences collect_body_references(const BindContext& context, const Routine& routine,

@@ -42,6 +42,7 @@ struct TextReferences {
       literals;  // The values of those that depend on the time or the time zone.
   std::map<int, std::string> parameters;                     // The name of their routine.
   std::map<int, std::vector<std::string>> function_columns;  // Of each function in FROM.
+  std::map<int, Type> object_literals;  // The strings that become a regclass or a similar type.
   std::set<int> common_tables;
   std::set<int> builtin_calls;  // A routine that the text calls elsewhere may have their name.
   // Under BinderVersion::v0: the calls that are text, and the type names that mean bigint, only

@@ -88,7 +88,13 @@ View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node,
   nested.text_owner = context.text_owner;
   BoundQuery query = bind_query(nested, *node.query->select_stmt);
   compute_outputs(nested, query);
-  record_object_literals(*node.query, context.catalog, view.bindings, true,
+  view.bindings.binder_version = context.binder_version;
+  view.definition = add_object_casts(context, context.text_owner.value(), view.definition,
+                                     [&](const BindContext& probe, const Node& root) {
+                                       return collect_view_references(probe, view, *root.view_stmt);
+                                     });
+  const ParsedStatement stored = parse_query(view.definition).front();
+  record_object_literals(*stored.node->view_stmt->query, context.catalog, view.bindings, true,
                          context.definer_role.has_value());
   if (node.n_aliases > query.names.size()) {
     throw_error(error_code::syntax_error, "CREATE VIEW specifies more column names than columns");

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/bind/default_binder.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/write_binder.h"
 #include "sql/ddl/dependencies.h"
@@ -315,6 +316,7 @@ void TableEditor::set_default(std::uint32_t position, const Node* expression) {
   const Scope scope;
   ExpressionBinder binder(nested, scope, {"DEFAULT", true});
   Expression value = binder.cast_for_column(binder.bind_expression(*expression), column);
+  column.default_text = deparse_expression(*expression);
   // Each plan binds the text of a default that calls a routine or a session function.
   if (has_subquery(value)) {
     refuse_if(!bindings.types.empty(),
@@ -326,12 +328,12 @@ void TableEditor::set_default(std::uint32_t position, const Node* expression) {
     // statement creates.
     bindings.search_path = nested.get_search_path();
     record_environment(context_, bindings);
+    column.default_text = add_default_casts(nested, context_.get_role(), column, bindings);
     if (std::exchange(bindings.is_complete, false)) column.default_bindings = std::move(bindings);
   } else {
     column.default_value =
         convert_literals(std::move(value), context_.get_session().get_environment());
   }
-  column.default_text = deparse_expression(*expression);
 }
 
 void TableEditor::set_not_null(std::uint32_t position, bool is_not_null) {

@@ -207,7 +207,7 @@ class PathChooser {
                              const Expression* disjunction) {
     for (std::uint32_t position = 0; position < table_.indexes.size(); ++position) {
       const Index& index = table_.indexes[position];
-      if (index.state == IndexState::building || !index.covers_rows(request_.conditions)) continue;
+      if (!index.is_searchable() || !index.covers_rows(request_.conditions)) continue;
       Candidate candidate{.index_position = position,
                           .score = std::numeric_limits<int>::max(),
                           .implied_disjunction = disjunction};
@@ -238,7 +238,7 @@ class PathChooser {
   // OR nor the optional conditions of a join supply it.
   void consider_overlap(std::uint32_t position) {
     const Index& index = table_.indexes[position];
-    if (!index.overlap_position || index.state == IndexState::building ||
+    if (!index.overlap_position || !index.is_searchable() ||
         !index.covers_rows(request_.conditions)) {
       return;
     }

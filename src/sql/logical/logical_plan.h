@@ -105,6 +105,7 @@ struct Unnest {
 struct ExternalScan {
   const VirtualTable* table = nullptr;
   ColumnIds columns;
+  bool is_in_volatile_routine = false;  // So it sees the schema changes of its calling statement.
 };
 
 // One input, whose order it keeps.

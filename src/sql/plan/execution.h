@@ -168,9 +168,12 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   bool is_staged = false;  // See staged_insert.h.
   bool is_write = false;   // The statement writes.
   bool reads_clock = false;
-  bool is_repeatable = true;       // By a ScopeTracker. See record_effect().
-  bool may_change_schema = false;  // No running statement uses a table. See late_plan.h.
-  int clock_observer_count = 0;    // While it is not 0, wait_for_sent_locks() follows each round.
+  bool is_repeatable = true;                // By a ScopeTracker. See record_effect().
+  bool may_change_schema = false;           // No running statement uses a table. See late_plan.h.
+  std::size_t utility_statement_count = 0;  // Each may have changed the schema.
+  // Set by a ScopeTracker. No handler may catch its error, which PostgreSQL would not raise.
+  bool has_outdated_binding = false;
+  int clock_observer_count = 0;  // While it is not 0, wait_for_sent_locks() follows each round.
   CursorState cursor_state;
   // Not 0 while the cursor of a routine runs (routine_cursor.h): the rows that its fetch lacks.
   std::uint64_t routine_fetch_count = 0;

@@ -11,6 +11,11 @@ namespace {
 
 using VirtualRows = std::optional<std::vector<Row>>;
 
+struct ScannedVirtualRows {
+  VirtualRows rows;
+  std::size_t utility_statement_count = 0;  // Of the Execution, when they were read.
+};
+
 std::vector<Row> read_virtual_rows(Execution& execution, const VirtualTable& table) {
   return execution.get_from_context<std::vector<Row>>(
       [&](StatementContext& context) { return context.read_virtual_table(table); });
@@ -50,7 +55,12 @@ class ExternalScan final : public Operator {
     if (frame.is_dry_run) return true;
     // A correlated subquery scans a table of the catalog for each outer row.
     auto& preloaded_rows = frame.get_state<VirtualRows>(scan_.table);
-    auto& rows = preloaded_rows ? preloaded_rows : frame.get_state<VirtualRows>(this);
+    auto& scanned = frame.get_state<ScannedVirtualRows>(this);
+    if (const std::size_t count = execution.utility_statement_count;
+        std::exchange(scanned.utility_statement_count, count) != count &&
+        scan_.is_in_volatile_routine)
+      scanned.rows.reset();
+    auto& rows = preloaded_rows ? preloaded_rows : scanned.rows;
     if (!rows || !is_catalog_table) rows = read_virtual_rows(execution, *scan_.table);
     return std::ranges::all_of(*rows, produce_row);
   }

@@ -102,6 +102,7 @@ std::uint64_t run_utility_statement(Execution& execution, const UtilityStatement
   const auto row_count = execution.get_from_context<std::uint64_t>([&](StatementContext& context) {
     return context.run_utility_statement(utility, values, may_change_schema);
   });
+  ++execution.utility_statement_count;
   execution.clear_read_memos();
   return row_count;
 }

@@ -268,7 +268,7 @@ const Step* ProcedureRun::run_protected(const Step& block) {
   key_log.truncate(log_size);
   absl::erase_if(routine_->cursors_,
                  [&](const auto& entry) { return entry.second.number > cursor_count; });
-  if (execution_.scope_tracker && execution_.scope_tracker->has_failed()) throw std::move(*error);
+  if (execution_.has_outdated_binding) throw std::move(*error);
   const auto handler = std::ranges::find_if(
       block.alternatives, [&](const Step& candidate) { return handles_error(candidate, *error); });
   if (handler == block.alternatives.end()) throw std::move(*error);

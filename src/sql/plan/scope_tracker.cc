@@ -80,7 +80,7 @@ void ScopeTracker::check_routine_objects() {
   for (const auto& [kind, stored_name] : plan_->routine_objects) {
     if (compare_object(kind, stored_name, *checked_catalog_, *session_.catalog) == NameChange::none)
       continue;
-    has_failed_ = true;
+    execution_.has_outdated_binding = true;
     Error error(error_code::feature_not_supported,
                 fmt::format("calling a routine after the same statement has changed \"{}\", which "
                             "its routines use, is not supported",
@@ -96,7 +96,7 @@ void ScopeTracker::check_statement(const ScopeAssumptions& assumptions) {
   if (error || plan_->observed.contains(assumptions.point))
     record_observation(assumptions.point, assumptions.frame);
   if (error) {
-    has_failed_ = true;
+    execution_.has_outdated_binding = true;
     try_repetition(assumptions.point.change_count);
     throw std::move(*error);
   }
@@ -162,7 +162,7 @@ void ScopeTracker::try_repetition(std::size_t change_count) {
     return;
   }
   observed_ = std::move(observed);
-  has_failed_ = needs_repetition_ = true;
+  execution_.has_outdated_binding = needs_repetition_ = true;
   throw Error(error_code::internal_error, "the statement must be bound again");
 }
 

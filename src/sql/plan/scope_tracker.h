@@ -39,9 +39,6 @@ class ScopeTracker {
 
   void read_session();  // Follows anything else that may have changed the session's scope.
 
-  // True after a wrong prediction. No handler may catch that error, which PostgreSQL would not
-  // raise.
-  bool has_failed() const { return has_failed_; }
   bool needs_repetition() const { return needs_repetition_; }
   const ObservedScopes& get_observations() const { return observed_; }
 
@@ -63,7 +60,6 @@ class ScopeTracker {
   std::vector<std::map<PathFrameId, std::string>> saved_search_paths_;
   ObservedScopes observed_;  // Each is from the first time that its point was reached.
   const bool can_repeat_;
-  bool has_failed_ = false;
   bool needs_repetition_ = false;
 };
 

@@ -32,7 +32,8 @@ const Expression* find_equal_value(const Conditions& conditions, const Expressio
 
 std::optional<Subquery> make_site_lookup(LogicalPlan& plan, const logical::Scan& scan,
                                          const Index& index, const Conditions& conditions) {
-  if (!index.is_global() || index.state != IndexState::ready || !index.covers_rows(conditions))
+  if (!index.is_global() || index.state != IndexState::ready || !index.is_searchable() ||
+      !index.covers_rows(conditions))
     return std::nullopt;
   std::vector<Expression> values = {make_constant(Value(index.global_site_count), TypeId::integer)};
   for (const Expression& key : index.list_keys(*scan.table)) {

@@ -164,7 +164,8 @@ RoutineDescription::RoutineDescription(const CatalogSnapshot& snapshot, const Ro
   const NameBindings header_bindings =
       get_header_bindings(catalog, routine, catalog.get_search_path());
   if (header_bindings.binder_version == BinderVersion::v0)
-    source = add_version_0_casts(source, language == "plpgsql");
+    source =
+        add_version_0_casts(source, language == "plpgsql", catalog, header_bindings.search_path);
   const BindContext header = context.make_nested("routine header", &header_bindings);
   const std::optional<Signature> signature = find_signature(header, routine, node);
   if (signature) {

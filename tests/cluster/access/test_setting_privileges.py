@@ -54,7 +54,8 @@ SET log_min_duration_statement = -1
 
 
 def test_initial_role_without_membership_is_ignored(cluster):
-    cluster.execute("ALTER ROLE analyst SET role = reporting; ALTER ROLE other SET role = reporting")
+    cluster.execute("ALTER ROLE analyst SET role = reporting; "
+                    "ALTER ROLE other SET role = reporting")
     assert [fetch_value(connect_as(cluster, user), "SELECT current_user")
             for user in ("analyst", "other")] == ["reporting", "other"]
 

@@ -31,6 +31,9 @@ CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
   RETURN (SELECT count(*) FROM added); EXCEPTION WHEN undefined_table THEN RETURN -1; END $$
 SELECT run('CREATE TABLE added ()'), count_rows()
 -- expected: ERROR 0A000
+DO $$ BEGIN PERFORM run('CREATE TABLE added ()'), count_rows();
+  EXCEPTION WHEN OTHERS THEN END $$
+-- expected: ERROR 0A000
 SELECT run('CREATE OR REPLACE FUNCTION count_rows() RETURNS bigint RETURN 1'), count_rows()
 -- expected: ERROR 0A000
 CREATE FUNCTION rate(tons numeric) RETURNS integer RETURN 1

@@ -30,7 +30,7 @@ def test_session_script_has_the_results_of_postgresql(comparison, name, is_simpl
 
 
 @pytest.mark.parametrize("is_simple", [True, False], ids=["simple", "extended"])
-@pytest.mark.parametrize("name", ["routine_schema_change"])
+@pytest.mark.parametrize("name", ["routine_schema_change", "object_literal", "upsert_order"])
 def test_database_script_has_the_results_of_postgresql(database_comparison, name, is_simple):
     database_comparison.run_script(f"{name}.sql", is_simple)
     database_comparison.assert_no_differences()

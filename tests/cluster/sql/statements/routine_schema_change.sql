@@ -169,3 +169,9 @@ SELECT release_new_rate();
 CREATE PROCEDURE call_new_rate(INOUT rate integer) LANGUAGE sql
   AS 'SELECT release_new_rate(); SELECT sum(hold_id)::integer + rate FROM releases';
 CALL call_new_rate(1);
+-- Each call of a VOLATILE function reads the current catalog.
+CREATE FUNCTION count_wagons() RETURNS bigint LANGUAGE plpgsql
+  AS $$ BEGIN RETURN (SELECT count(*) FROM pg_class WHERE relname LIKE 'wagon\_%'); END $$;
+CREATE FUNCTION create_wagon(id integer) RETURNS void LANGUAGE plpgsql
+  AS $$ BEGIN EXECUTE format('CREATE TABLE wagon_%s ()', id); END $$;
+SELECT n, count_wagons(), create_wagon(n), get_rate() FROM generate_series(1, 3) n;
