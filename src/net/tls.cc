@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
 #include <array>
@@ -39,10 +40,18 @@ WallTime verify_own_certificate(SSL_CTX* context, const std::filesystem::path& p
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
   const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
-  X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), certificate, chain);
-  if (X509_verify_cert(verifier.get()) != 1) {
-    throw_error(error_code::invalid_parameter_value, "{} is not valid: {}", path.string(),
-                X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
+  // A node has both roles, and its peers check the purpose in each handshake.
+  for (const auto& [purpose, role] :
+       {std::pair(X509_PURPOSE_SSL_SERVER, "server"), {X509_PURPOSE_SSL_CLIENT, "client"}}) {
+    X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), certificate, chain);
+    X509_STORE_CTX_set_purpose(verifier.get(), purpose);
+    if (X509_verify_cert(verifier.get()) == 1) continue;
+    const int error = X509_STORE_CTX_get_error(verifier.get());
+    throw_error(error_code::invalid_parameter_value, "{} is not valid: {}{}", path.string(),
+                X509_verify_cert_error_string(error),
+                error == X509_V_ERR_INVALID_PURPOSE
+                    ? fmt::format(": it must allow {} authentication", role)
+                    : "");
   }
   WallTime expiry_time = WallTime::max();
   const STACK_OF(X509)* verified = X509_STORE_CTX_get0_chain(verifier.get());

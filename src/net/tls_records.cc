@@ -177,8 +177,12 @@ void TlsRecordLayer::read_record(std::string_view record, std::string& plaintext
   }
   const std::string content = plaintext.substr(start, size);
   plaintext.resize(start);
-  if (++control_record_count_ > max_control_record_count)
+  // Until our key update arrives, Java repeats its request for each record that it reads.
+  if (content_type == SSL3_RT_HANDSHAKE && key_update_allowance_ > 0) {
+    --key_update_allowance_;
+  } else if (++control_record_count_ > max_control_record_count) {
     throw_alert(SSL_AD_UNEXPECTED_MESSAGE, "too many records without application data");
+  }
   if (content_type == SSL3_RT_HANDSHAKE && !content.empty()) return read_key_update(content);
   if (!partial_key_update_.empty())
     throw_alert(SSL_AD_UNEXPECTED_MESSAGE, "a record interrupts a key update");
@@ -236,6 +240,7 @@ void TlsRecordLayer::update_write_key() {
 }
 
 void TlsRecordLayer::write_record(char content_type, std::string_view content) {
+  ++key_update_allowance_;
   const std::size_t start = output_.size();
   const std::size_t size = content.size() + 1 + record_tag_size;
   output_.resize(start + record_header_size + size);

@@ -80,6 +80,7 @@ class TlsRecordLayer {
   const std::size_t max_fragment_size_;
   const std::uint64_t max_key_record_count_;
   std::uint32_t control_record_count_ = 0;  // Those read since the last application data.
+  std::uint64_t key_update_allowance_ = 0;  // The written records, less the updates that used one.
   bool is_key_update_requested_ = false;
   bool is_input_closed_ = false;
   bool is_output_closed_ = false;

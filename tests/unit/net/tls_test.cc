@@ -159,6 +159,20 @@ TEST_P(TlsSessionTest, RejectsEndlessKeyUpdates) {
   EXPECT_THROW(deliver_to_server(), Error);
 }
 
+TEST_P(TlsSessionTest, AcceptsAKeyUpdateForEachRecordThatItHasSent) {
+  if (!is_version_1_3()) return;
+  connect_client();
+  deliver_to_server();
+  for (int count = 0; count < 100; ++count) server->encrypt("row");
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_EQ(SSL_key_update(client.get(), SSL_KEY_UPDATE_REQUESTED), 1);
+    ASSERT_EQ(SSL_do_handshake(client.get()), 1);
+  }
+  write_at_client("request");
+  EXPECT_TRUE(deliver_to_server());
+  EXPECT_EQ(server_input, "request");
+}
+
 TEST_P(TlsSessionTest, RejectsAChangedOrRepeatedRecord) {
   for (std::size_t index = 0;; ++index) {
     connect_client();
