@@ -14,6 +14,9 @@
 namespace interlock::net {
 namespace {
 
+// Unlike CLOCK_MONOTONIC, it counts a suspension of the machine, so no lease outlasts one.
+constexpr clockid_t clock_id = CLOCK_BOOTTIME;
+
 // These bound a turn, so that a stream of events cannot starve timers and writes.
 constexpr std::size_t max_descriptors_per_turn = 256;
 constexpr std::size_t max_callbacks_per_turn = 256;  // Those posted before the turn all run.
@@ -40,7 +43,9 @@ void update_poll_set(const Descriptor& poll_set, int operation, int descriptor,
 }  // namespace
 
 TimePoint read_clock() {
-  return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
+  timespec time{};
+  ::clock_gettime(clock_id, &time);
+  return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000));
 }
 
 WallTime read_wall_clock() {
@@ -86,7 +91,7 @@ EventLoop::EventLoop()
       next_tick_set_(create_poll_set()),
       next_turn_set_(create_poll_set()),
       wake_event_(check_system_call(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
-      alarm_(check_system_call(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")) {
+      alarm_(check_system_call(::timerfd_create(clock_id, TFD_CLOEXEC), "timerfd_create")) {
   // These are edge-triggered, so they need not be read.
   update_poll_set(immediate_set_, EPOLL_CTL_ADD, wake_event_.get(), EPOLLIN | EPOLLET);
   update_poll_set(immediate_set_, EPOLL_CTL_ADD, alarm_.get(), EPOLLIN | EPOLLET);
@@ -171,10 +176,9 @@ void EventLoop::set_alarm(TimePoint deadline, TimePoint now) {
     return;
   }
   alarm_time_ = deadline;
-  const std::chrono::nanoseconds time = deadline.time_since_epoch();
+  const std::chrono::nanoseconds time = deadline - now;
   const itimerspec alarm{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
-  check_system_call(::timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &alarm, nullptr),
-                    "timerfd_settime");
+  check_system_call(::timerfd_settime(alarm_.get(), 0, &alarm, nullptr), "timerfd_settime");
 }
 
 int EventLoop::handle_ready_descriptors(Urgency urgency, int timeout_ms) {

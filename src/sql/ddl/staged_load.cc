@@ -425,7 +425,8 @@ Task<> StagedLoad::start_chunk(std::size_t row_count, std::function<Task<>()> at
   co_await wait_until(std::move(has_room));
   if (context_->estimate_commit_rate() >= busy_commit_rate) {
     const Duration interval = static_cast<std::int64_t>(row_count) * busy_time_per_row;
-    const Duration delay = interval - Duration(context_->read_clock() - last_chunk_time_);
+    const Duration delay =
+        interval - std::max(Duration(context_->read_clock() - last_chunk_time_), 0us);
     if (delay > 0s) co_await context_->sleep_for(std::min(delay, interval));
   }
   last_chunk_time_ = context_->read_clock();

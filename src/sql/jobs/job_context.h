@@ -86,6 +86,8 @@ class LeaderJobContext : public JobContext {
   std::unique_ptr<JobTransaction> begin_transaction() {
     return begin_transaction_in(get_environment());
   }
+  // Unlike read_clock(), it can measure a lease: nothing steps it.
+  virtual TimePoint get_time() const = 0;
   virtual std::string get_administrator_name() const = 0;  // Of the bootstrap role.
   // Throws Error.
   virtual Task<proto::TextTable> call_site(proto::SiteCall call) = 0;

@@ -147,6 +147,8 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
     }
     std::uint32_t& row_id_run_count = context.get_environment().row_id_run_count;
     row_id_run_count = std::max(row_id_run_count, environment.row_id_run_count);
+    std::int64_t& min_clock_time = context.get_environment().min_clock_time;
+    min_clock_time = std::max(min_clock_time, environment.min_clock_time);
     context.record_site_reads(self.sites.take_reads());
     if (std::exchange(self.has_new_effect_, false)) context.record_effect();
     if (self.exception_) std::rethrow_exception(self.exception_);

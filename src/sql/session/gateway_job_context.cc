@@ -25,6 +25,7 @@ class GatewayJobContext final : public BackgroundJobContext {
   double estimate_commit_rate() override {
     return engine_.commit_rate_cache.get_commit_rate(engine_.environment.get_time());
   }
+  TimePoint get_time() const override { return engine_.environment.get_time(); }
   std::string get_administrator_name() const override { return engine_.administrator_name; }
   void log_event(std::string_view message) override { engine_.environment.log_event(message); }
 

@@ -64,6 +64,7 @@ class SchemaMaintenance final : private BackgroundJobContext {
   }
   Task<> sleep_for(Duration duration) override;
   void log_event(std::string_view message) override { host_.log_event(message); }
+  TimePoint get_time() const override { return host_.get_time(); }
   std::string get_administrator_name() const override { return host_.administrator_name; }
   Task<> run_on_worker(std::function<void()> slice) override;
 

@@ -115,7 +115,7 @@ Task<bool> has_lost_leases_row(JobContext& context) {
   co_return !rows.empty() && rows.front().value == lost_leases_row;
 }
 
-Task<bool> end_lost_leases(SiteStep& step, std::int64_t start_time) {
+Task<bool> end_lost_leases(SiteStep& step, Duration time_since_loss) {
   SiteSet successors;
   for (const SiteId site :
        step.get_topology().get_sites(kv::SiteState::retired, kv::SiteState::retired)) {
@@ -127,7 +127,7 @@ Task<bool> end_lost_leases(SiteStep& step, std::int64_t start_time) {
       step.get_context().scan_each_site(successors, kv::KeyRange{key, key + '\0'});
   const std::vector<std::vector<KeyValue>> site_rows = co_await scan;
   if (std::ranges::all_of(site_rows, &std::vector<KeyValue>::empty)) co_return true;
-  if (Duration(step.get_context().read_clock() - start_time) < kv::max_lease_duration) {
+  if (time_since_loss < kv::max_lease_duration) {
     co_await step.wait_for("the leases of advisory locks at a lost site to expire");
     co_return false;
   }

@@ -19,7 +19,7 @@ Task<> discard_site_rows(SiteStep& step, SiteId site);
 Task<bool> has_lost_leases_row(JobContext& context);
 
 // Lets the successors of lost sites grant advisory locks again, once no lease of those sites can be
-// in use. Returns false until then. `start_time` is from after the last loss.
-Task<bool> end_lost_leases(SiteStep& step, std::int64_t start_time);
+// in use. Returns false until then. `time_since_loss` is a lower bound, for the last loss.
+Task<bool> end_lost_leases(SiteStep& step, Duration time_since_loss);
 
 }  // namespace interlock::sql

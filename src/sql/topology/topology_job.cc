@@ -137,7 +137,7 @@ class TopologyJob final : public Job {
 
   // The work after a change, which no command waits for. Returns true once it is done.
   Task<bool> settle_sites(SiteStep& step) {
-    if (settled_epoch_ != step.get_topology().epoch) settle_start_time_ = context_.read_clock();
+    if (settled_epoch_ != step.get_topology().epoch) settle_start_time_ = context_.get_time();
     settled_epoch_ = step.get_topology().epoch;
     Task<bool> resolution =
         resolve_orphaned_transactions(make_site_caller(context_), step.get_topology());
@@ -150,7 +150,7 @@ class TopologyJob final : public Job {
       co_await start_missing_schema_jobs(context_, step.get_catalog());
     adoption_epoch_ = settled_epoch_;
     if (co_await move_counters(step)) co_return false;
-    co_return co_await end_lost_leases(step, settle_start_time_);
+    co_return co_await end_lost_leases(step, context_.get_time() - settle_start_time_);
   }
 
   LeaderJobContext& context_;
@@ -160,7 +160,7 @@ class TopologyJob final : public Job {
   bool has_failed_ = false;
   std::uint64_t settled_epoch_ = 0;
   std::uint64_t adoption_epoch_ = 0;  // The last one whose missing jobs were started.
-  std::int64_t settle_start_time_ = 0;
+  TimePoint settle_start_time_;
 };
 
 // A forced recovery may have lost the job or the row, and a restored cluster has neither.

@@ -53,7 +53,7 @@ struct Environment {
   }
   void report_work();
 
-  std::int64_t read_wall_clock() const { return std::max(clock(), min_clock_time); }
+  std::int64_t read_wall_clock() { return min_clock_time = std::max(clock(), min_clock_time); }
   // Returns clock_timestamp(), which never decreases. Without `reads_clock`, an operation has the
   // time at which the gateway built it.
   std::int64_t read_clock() {
@@ -71,7 +71,7 @@ struct Environment {
   std::int64_t transaction_timestamp = 0;  // now()
   std::int64_t statement_timestamp = 0;    // statement_timestamp()
   std::int64_t elapsed_microseconds = 0;   // From statement_timestamp to the last read_clock().
-  std::int64_t min_clock_time = 0;         // The latest time that a site has used for the session.
+  std::int64_t min_clock_time = 0;         // The latest time that the session has used anywhere.
   // Seed both words once for each session.
   std::array<std::uint64_t, 2> random_state = {1, 2};
   // Fill it from a secure source once for each session.

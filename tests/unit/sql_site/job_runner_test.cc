@@ -56,6 +56,7 @@ class JobRunnerTest : public testing::Test, public LeaderJobContext {
   double estimate_row_count(const Table&) override { return 0; }
   double estimate_commit_rate() override { return commit_rate_; }
   void log_event(std::string_view) override {}
+  TimePoint get_time() const override { return now_; }
   std::string get_administrator_name() const override { return "admin"; }
   MOCK_METHOD(std::unique_ptr<JobTransaction>, begin_transaction_in, (Environment&), (override));
   MOCK_METHOD(Task<proto::TextTable>, call_site, (proto::SiteCall), (override));
