@@ -20,6 +20,8 @@ class TemporaryFile {
   virtual void write(std::uint64_t offset, std::string_view bytes) = 0;
   // Fills `bytes`, which must be within the file.
   virtual void read(std::uint64_t offset, std::span<char> bytes) const = 0;
+  // Fails unless the disk has `byte_count` free, beside what the node keeps for its data.
+  virtual void check_free_space(std::uint64_t byte_count) const = 0;
 };
 
 // What the queries of one node share, at its gateways and at its site. Thread-safe.
@@ -42,6 +44,8 @@ class QueryResources {
   MemoryBudget& get_cursor_memory() { return cursor_memory_; }
   // The messages, statements, parameters and unread results that clients' connections hold.
   MemoryBudget& get_connection_memory() { return connection_memory_; }
+  // The unread results that wait in temporary files. Only the disk limits them.
+  MemoryBudget& get_spilled_output() { return spilled_output_; }
   std::atomic<std::size_t>& get_suspended_cursor_count() { return suspended_cursor_count_; }
   // Returns null if there is no disk, as in a simulation. Throws Error.
   virtual std::unique_ptr<TemporaryFile> create_temporary_file() { return nullptr; }
@@ -54,6 +58,7 @@ class QueryResources {
   MemoryBudget measured_memory_;
   MemoryBudget cursor_memory_;
   MemoryBudget connection_memory_;
+  MemoryBudget spilled_output_;
   std::atomic<std::size_t> suspended_cursor_count_ = 0;
 };
 

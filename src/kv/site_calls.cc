@@ -1,5 +1,7 @@
 #include "kv/site_calls.h"
 
+#include <algorithm>
+
 namespace interlock::kv {
 
 std::span<const SystemView> get_system_views() {

@@ -1,5 +1,6 @@
 #include "node/query_resources.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -16,7 +17,6 @@ namespace {
 // A node stops if it cannot write its log, so queries leave it this much, or a tenth of the disk if
 // that is less.
 constexpr std::uint64_t reserved_disk_bytes = std::uint64_t{4} << 30;
-constexpr std::uint64_t space_check_interval_bytes = std::uint64_t{8} << 20;
 
 template <typename T>
 T check_file_call(T result, std::string_view action) {
@@ -26,18 +26,29 @@ T check_file_call(T result, std::string_view action) {
               std::generic_category().message(errno));
 }
 
-class UnlinkedFile final : public kv::TemporaryFile {
+}  // namespace
+
+FileSystemSpace read_file_system_space(int descriptor) {
+  struct statvfs status{};
+  check_file_call(fstatvfs(descriptor, &status), "examine");
+  return {status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
+}
+
+class DiskQueryResources::UnlinkedFile final : public kv::TemporaryFile {
  public:
-  explicit UnlinkedFile(const std::filesystem::path& directory) {
-    std::string path = directory / "query-XXXXXX";
+  explicit UnlinkedFile(DiskQueryResources& resources) : resources_(resources) {
+    std::string path = resources.directory_ / "query-XXXXXX";
     descriptor_ = check_file_call(mkostemp(path.data(), O_CLOEXEC), "create");
     unlink(path.c_str());
   }
   ~UnlinkedFile() override { close(descriptor_); }
 
   void write(std::uint64_t offset, std::string_view bytes) override {
-    if (size_ >= next_space_check_) check_free_space();
-    size_ = std::max(size_, offset + bytes.size());
+    resources_.unwritten_bytes_ += bytes.size();
+    const absl::Cleanup end_write = [this, size = bytes.size()] {
+      resources_.unwritten_bytes_ -= size;
+    };
+    check_free_space(0);
     while (!bytes.empty()) {
       const ssize_t size = check_file_call(
           pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)), "write");
@@ -56,28 +67,25 @@ class UnlinkedFile final : public kv::TemporaryFile {
     }
   }
 
- private:
-  void check_free_space() {
-    next_space_check_ = size_ + space_check_interval_bytes;
-    struct statvfs status{};
-    check_file_call(fstatvfs(descriptor_, &status), "examine");
-    const std::uint64_t free_bytes = status.f_bavail * status.f_frsize;
-    if (free_bytes >= std::min(reserved_disk_bytes, status.f_blocks * status.f_frsize / 10)) return;
+  void check_free_space(std::uint64_t byte_count) const override {
+    // In this order, each admitted write counts at least once.
+    byte_count += resources_.unwritten_bytes_;
+    const FileSystemSpace space = resources_.read_space_(descriptor_);
+    const std::uint64_t reserved_bytes = std::min(reserved_disk_bytes, space.total_bytes / 10);
+    if (space.free_bytes >= reserved_bytes + byte_count) return;
     throw_error(error_code::disk_full,
-                "the query's temporary file has {} MiB, and the node keeps the remaining {} MiB of "
-                "its disk for data",
-                size_ >> 20, free_bytes >> 20);
+                "no space for a temporary file: the disk has {} MiB free, and the node keeps {} "
+                "MiB for its data",
+                space.free_bytes >> 20, reserved_bytes >> 20);
   }
 
+ private:
+  DiskQueryResources& resources_;
   int descriptor_ = -1;
-  std::uint64_t size_ = 0;
-  std::uint64_t next_space_check_ = 0;
 };
 
-}  // namespace
-
 std::unique_ptr<kv::TemporaryFile> DiskQueryResources::create_temporary_file() {
-  return std::make_unique<UnlinkedFile>(directory_);
+  return std::make_unique<UnlinkedFile>(*this);
 }
 
 }  // namespace interlock::node

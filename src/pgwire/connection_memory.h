@@ -8,23 +8,14 @@
 #include <string_view>
 #include <vector>
 
-#include "base/error.h"
-#include "base/memory_budget.h"
+#include "kv/connection_budget.h"
 #include "kv/query_resources.h"
 
 namespace interlock::pgwire {
 
-// A connection may always have this much of each kind of memory, whatever the others hold.
-inline constexpr std::size_t guaranteed_connection_bytes = std::size_t{256} << 10;
-
-// Returns whether a connection that holds `held_bytes` may take `added_bytes` more of the node's
-// connection memory. It must leave a quarter of its own amount free, so the one that holds most
-// fails first. The last quarter of the budget is for small statements.
-bool can_take_memory(const MemoryBudget& budget, std::size_t held_bytes, std::size_t added_bytes,
-                     bool is_statement = false);
-// Returns 53200 for `subject`, such as "a message".
-Error make_connection_memory_error(const MemoryBudget& budget, std::string_view subject,
-                                   std::size_t byte_count);
+using kv::can_take_memory;
+using kv::guaranteed_connection_bytes;
+using kv::make_connection_memory_error;
 
 // Blocks of a temporary file, which the connections of one thread share so that they need no
 // descriptors of their own. The file exists while a block is in use. Its methods throw Error.
@@ -32,15 +23,20 @@ class OutputFile {
  public:
   static constexpr std::size_t block_bytes = std::size_t{32} << 10;
 
-  explicit OutputFile(kv::QueryResources& resources) : resources_(resources) {}
+  explicit OutputFile(kv::QueryResources& resources)
+      : resources_(resources), file_size_(resources.get_spilled_output()) {}
 
-  // Returns the index of a new block that starts with `bytes`.
-  std::uint32_t write_block(std::string_view bytes);
+  // Appends to `blocks` the indexes of new blocks with `bytes`, also if it fails. A client can hold
+  // them without a time limit, so these files must leave their own size free for queries.
+  void write_blocks(std::string_view bytes, std::vector<std::uint32_t>& blocks);
   void read_block(std::uint32_t index, std::size_t offset, std::span<char> bytes) const;
-  void release_block(std::uint32_t index);
+  void release_blocks(std::span<const std::uint32_t> blocks);
 
  private:
+  std::uint32_t write_block(std::string_view bytes);
+
   kv::QueryResources& resources_;
+  MemoryReservation file_size_;
   std::unique_ptr<kv::TemporaryFile> file_;
   std::uint32_t block_count_ = 0;
   std::vector<std::uint32_t> free_blocks_;
