@@ -14,6 +14,16 @@ namespace interlock::kv {
 
 inline constexpr std::string_view notification_key_space{"\x01\0\0\0\0\0\0\x50", key_space_size};
 
+// Gateways ask for notifications by bucket, so that a request is small for any number of channels.
+inline constexpr std::uint32_t channel_bucket_count = 4096;
+
+// It is FNV-1a, and part of the protocol.
+constexpr std::uint32_t get_channel_bucket(std::string_view channel) {
+  std::uint32_t hash = 0x811c9dc5;
+  for (const char byte : channel) hash = (hash ^ static_cast<std::uint8_t>(byte)) * 0x01000193;
+  return (hash ^ hash >> 16) % channel_bucket_count;
+}
+
 struct NotificationKey {
   // `key` starts with notification_key_space.
   static NotificationKey decode_key(std::string_view key) {

@@ -279,6 +279,7 @@ void CommandProcessor::write_ready_for_query() {
   if (sql::Notifications* notifications = session_.get_transaction().find_notifications();
       notifications != nullptr && !session_.get_transaction().is_open()) {
     write_notifications(*notifications);
+    notifications->schedule_delivery();
   }
   std::string& output = stream_.get_output();
   session_.get_settings().report_changes([&](std::string_view name, std::string_view value) {
@@ -305,27 +306,28 @@ void CommandProcessor::flush_notices() {
 }
 
 void CommandProcessor::write_notifications(sql::Notifications& notifications) {
-  constexpr Duration drain_interval = 2ms;
-  while (!stream_.is_output_full()) {
-    const sql::NotificationPointer notification = notifications.take_received();
-    if (!notification) {
-      if (notifications.get_failure()) terminate(*notifications.get_failure());
-      break;
-    }
+  const auto write = [this](std::string_view channel, const sql::NotificationBatch::Item& item) {
     MessageWriter(stream_.get_output(), Backend::notification_response)
-        .write_int32(notification->process_id())
-        .write_string(sql::get_client_channel(notification->channel()))
-        .write_string(notification->payload());
+        .write_int32(item.process_id)
+        .write_string(channel)
+        .write_string(item.payload);
+  };
+  while (!stream_.is_output_full()) {
+    if (notifications.take_received(write)) continue;
+    if (notifications.get_failure()) terminate(*notifications.get_failure());
+    break;
   }
-  notifications.schedule_delivery(drain_interval);
 }
 
 void CommandProcessor::send_notifications() {
   // The next ReadyForQuery outside a transaction sends them.
   if (is_client_batch_open_ || session_.get_transaction().is_open()) return;
-  write_notifications(*session_.get_transaction().find_notifications());
+  sql::Notifications& notifications = *session_.get_transaction().find_notifications();
+  write_notifications(notifications);
   stream_.send_output();
-  if (termination_error_) stream_.interrupt(*termination_error_);
+  if (termination_error_) return stream_.interrupt(*termination_error_);
+  // Otherwise the connection schedules it once the output has drained.
+  if (!stream_.is_output_full()) notifications.schedule_delivery();
 }
 
 void CommandProcessor::deallocate_statement(std::string_view name) {

@@ -124,7 +124,12 @@ class ClientConnection final : public Connection {
   void receive_bytes(std::string_view bytes) override {
     if (!task_.is_done()) stream_.receive_bytes(bytes);
   }
-  void notify_output_drained() override { stream_.notify_output_drained(); }
+  void notify_output_drained() override {
+    if (sql::Notifications* notifications =
+            processor_ ? processor_->get_session().get_transaction().find_notifications() : nullptr)
+      notifications->schedule_delivery();
+    stream_.notify_output_drained();
+  }
 
   void shut_down() override {
     if (std::exchange(is_shutting_down_, true)) return;

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 
 namespace interlock::proto {
+class NotificationHistory;
 class NotificationPage;
 class NotificationRequest;
 }  // namespace interlock::proto
@@ -16,8 +17,8 @@ class NotificationRequest;
 namespace interlock::site {
 
 // The notifications of a site's latest commits (kv/notification_key.h). Every replica collects them
-// from the entries that it applies, so a listener continues at a new leader. They are only in
-// memory.
+// from the entries that it applies, so a listener continues at a new leader. A checkpoint has
+// only the last of them, for the listeners whose positions are just before it.
 class NotificationLog {
  public:
   static constexpr std::size_t max_byte_count = std::size_t{32} << 20;
@@ -26,6 +27,9 @@ class NotificationLog {
   void begin_entry(LogIndex index, Term term, bool is_first);
   // Takes the write batch of a transaction that commits in the current entry.
   void add_commit(std::string_view writes);
+
+  proto::NotificationHistory save_history() const;
+  void restore_history(const proto::NotificationHistory& history);
 
   // Returns the notifications of the requested channels in a bounded number of entries.
   proto::NotificationPage read_page(const proto::NotificationRequest& request) const;

@@ -211,6 +211,8 @@ std::function<std::string()> ReplicatedState::capture_state() const {
   *state.mutable_lineage() = lineage_;
   if (!log_readers_.readers().empty()) *state.mutable_log_readers() = log_readers_;
   if (cluster_version_ >= ClusterVersion::v5) *state.mutable_recovery() = recovery_.save_state();
+  if (cluster_version_ >= ClusterVersion::v6)
+    *state.mutable_notifications() = notifications_.save_history();
   state.set_backup_id(backup_id_);
   outcomes_.save_state(state);
   return [base = std::move(state), prepares = std::move(prepares),
@@ -253,7 +255,7 @@ void ReplicatedState::restore_state(std::string_view serialized) {
   log_readers_ = state.log_readers();
   backup_id_ = state.backup_id();
   outcomes_.restore_state(state);
-  notifications_ = {};
+  notifications_.restore_history(state.notifications());
 }
 
 }  // namespace interlock::site

@@ -92,6 +92,7 @@ std::string make_restored_state(std::string_view state, const proto::RestorePlan
     if (fence.position().restore_term() > known.restore_term()) known = fence.position();
   }
 
+  message.clear_notifications();  // No listener may continue across a restore.
   const proto::RestorePlan::Site& planned = get_planned_site(plan, site);
   proto::RecoveryPoint& point = *message.mutable_recovery()->mutable_point() =
       make_next_point(message.recovery().point(), plan.restore_term());

@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <functional>
+#include <span>
+
+#include "kv/connection_budget.h"
 #include "kv/notification_key.h"
 #include "kv/site_calls.h"
 #include "kv/write_batch.h"
@@ -18,11 +22,10 @@ constexpr std::size_t max_payload_bytes = 7999;
 constexpr std::size_t max_channel_count = 1000;
 constexpr std::size_t max_unsent_bytes = std::size_t{8} << 20;
 constexpr std::size_t max_received_bytes = std::size_t{32} << 20;
-
-std::size_t measure_notification(std::string_view channel, std::string_view payload) {
-  constexpr std::size_t overhead_bytes = 64;
-  return overhead_bytes + channel.size() + payload.size();
-}
+// Estimates of memory. The first includes the hub's.
+constexpr std::size_t subscription_bytes = 640;
+constexpr std::size_t channel_change_bytes = 160;
+constexpr std::size_t unsent_overhead_bytes = 96;
 
 // It ends the OID that precedes a channel of any database but initial_database. No UTF-8 text has
 // it.
@@ -41,11 +44,12 @@ Error make_loss_error(std::string_view code, std::string_view cause) {
   return error;
 }
 
-}  // namespace
-
+// Returns the name that clients use for `channel`, which has its database.
 std::string_view get_client_channel(std::string_view channel) {
   return channel.substr(channel.find(channel_separator) + 1);
 }
+
+}  // namespace
 
 Task<Notifications*> Notifications::open_notifications(Session& session) {
   TransactionState& transaction = session.get_transaction();
@@ -67,10 +71,24 @@ Task<Notifications*> Notifications::open_notifications(Session& session) {
 Notifications::Notifications(Session& session)
     : session_(session),
       hub_(NotificationHub::get_hub(session.get_engine())),
-      process_id_(session.get_process_id()) {}
+      process_id_(session.get_process_id()),
+      budget_(session.get_engine().environment.get_query_resources().get_connection_memory()),
+      memory_(budget_) {}
 
 Notifications::~Notifications() {
+  hub_.cancel_delivery(*this);
   for (const auto& [name, channel] : channels_) hub_.unsubscribe(name, process_id_);
+}
+
+void Notifications::check_memory(std::string_view subject, std::size_t byte_count) const {
+  if (!kv::can_take_memory(budget_, memory_.get_size(), byte_count))
+    throw kv::make_connection_memory_error(budget_, subject, memory_.get_size() + byte_count);
+}
+
+void Notifications::update_memory() {
+  memory_.resize(channels_.size() * subscription_bytes + changes_.size() * channel_change_bytes +
+                 unsent_bytes_ + unsent_.size() * unsent_overhead_bytes +
+                 received_.size() * sizeof(UnreadBatch));
 }
 
 void Notifications::add_notification(std::string_view client_channel, std::string_view payload) {
@@ -90,11 +108,13 @@ void Notifications::add_notification(std::string_view client_channel, std::strin
     throw_error(error_code::program_limit_exceeded,
                 "the notifications of a transaction exceed {} bytes", max_unsent_bytes);
   }
+  check_memory("NOTIFY", measure_notification(channel, payload));
   unsent_bytes_ += measure_notification(channel, payload);
   const Scheduler& scheduler = session_.get_scheduler();
   unsent_.push_back({channel, std::string(payload), scheduler.get_last_savepoint(),
                      scheduler.get_task_position()});
   unsent_texts_.emplace(unsent_.back().channel, unsent_.back().payload);
+  update_memory();
 }
 
 Task<> Notifications::listen(std::string channel) {
@@ -103,6 +123,7 @@ Task<> Notifications::listen(std::string channel) {
     throw_error(error_code::program_limit_exceeded, "a session can listen to at most {} channels",
                 max_channel_count);
   }
+  check_memory("LISTEN", subscription_bytes);
   if (channels_[channel].start_indexes.empty()) {
     hub_.subscribe(channel, process_id_, *this);
     std::map<SiteId, Future<Result<proto::NotificationPage>>> answers;
@@ -116,18 +137,31 @@ Task<> Notifications::listen(std::string channel) {
       positions[site] = page.has_value() ? page->position() : proto::NotificationPosition();
     }
     std::vector<LogIndex>& start_indexes = channels_.at(channel).start_indexes;
-    start_indexes.resize(max_site_count + 1);
+    hub_.confirm_channel(channel);
     for (const auto& [site, position] : positions) {
+      start_indexes.resize(site + 1);
       start_indexes[site] = position.index();
       hub_.add_site(site, position);
     }
   }
-  changes_.push_back({std::move(channel), true, session_.get_scheduler().get_last_savepoint()});
+  add_change(std::move(channel), /*is_listen=*/true);
 }
 
 void Notifications::unlisten(std::string_view channel) {
+  // A transaction's first UNLISTEN can always free memory.
+  if (!changes_.empty()) check_memory("UNLISTEN", channel_change_bytes);
+  add_change(qualify_channel(session_, channel), /*is_listen=*/false);
+}
+
+void Notifications::add_change(std::string channel, bool is_listen) {
   changes_.push_back(
-      {qualify_channel(session_, channel), false, session_.get_scheduler().get_last_savepoint()});
+      {std::move(channel), is_listen, session_.get_scheduler().get_last_savepoint()});
+  update_memory();
+}
+
+bool Notifications::is_notifying_itself() const {
+  return std::ranges::any_of(
+      unsent_, [this](const Unsent& unsent) { return channels_.contains(unsent.channel); });
 }
 
 SiteOperation Notifications::make_send_operation() {
@@ -137,12 +171,12 @@ SiteOperation Notifications::make_send_operation() {
     const kv::NotificationKey key{process_id_, sequence_number++, unsent.channel, unsent.payload};
     kv::append_write(writes, {kv::WriteKind::erase, key.encode_key(), {}});
   }
-  has_own_notification_ = false;
+  lacks_own_notification_ = is_notifying_itself();
   return {session_.get_engine().transactions.get_home_site(), make_replication_operation(writes)};
 }
 
 Task<> Notifications::wait_for_own_notification() {
-  if (!std::exchange(expects_own_notification_, false) || has_own_notification_ || failure_)
+  if (!std::exchange(expects_own_notification_, false) || !lacks_own_notification_ || failure_)
     co_return;
   const Future<bool> has_arrived;
   const auto timer =
@@ -183,59 +217,99 @@ void Notifications::end_transaction(bool is_committed) {
     return !entry.second.is_committed;
   });
   if (removed_count != 0) {
-    std::erase_if(received_, [&](const NotificationPointer& notification) {
-      if (channels_.contains(notification->channel())) return false;
-      received_bytes_ -= measure_notification(notification->channel(), notification->payload());
+    std::erase_if(received_, [&](const UnreadBatch& unread) {
+      if (channels_.contains(unread.batch->channel)) return false;
+      received_bytes_ -= unread.count_bytes();
       return true;
     });
+    std::ranges::make_heap(received_, std::greater(), &UnreadBatch::get_sequence_number);
   }
   if (channels_.empty()) failure_.reset();
-  expects_own_notification_ =
-      is_committed && std::ranges::any_of(unsent_, [&](const Unsent& unsent) {
-        return channels_.contains(unsent.channel);
-      });
-  while (!unsent_.empty()) remove_last_unsent();
+  expects_own_notification_ = is_committed && is_notifying_itself();
+  if (!expects_own_notification_) lacks_own_notification_ = false;
+  unsent_texts_.clear();
+  unsent_.clear();
+  unsent_bytes_ = 0;
   delivered_statement_number_ = 0;
+  update_memory();
 }
 
-NotificationPointer Notifications::take_received() {
-  if (received_.empty()) return nullptr;
-  NotificationPointer notification = std::move(received_.front());
-  received_.pop_front();
-  received_bytes_ -= measure_notification(notification->channel(), notification->payload());
-  return notification;
+std::size_t Notifications::UnreadBatch::count_bytes() const {
+  std::size_t byte_count = batch->byte_count;
+  for (const NotificationBatch::Item& item : std::span(batch->items).first(index))
+    byte_count -= measure_notification(batch->channel, item.payload);
+  return byte_count;
 }
 
-void Notifications::receive_notification(SiteId site, const NotificationPointer& notification) {
-  const std::vector<LogIndex>& start_indexes = channels_.at(notification->channel()).start_indexes;
-  if (failure_ || start_indexes.empty() || notification->log_index() <= start_indexes[site]) return;
-  has_own_notification_ |= notification->process_id() == process_id_;
-  received_.push_back(notification);
-  received_bytes_ += measure_notification(notification->channel(), notification->payload());
-  if (received_bytes_ > max_received_bytes) {
+bool Notifications::take_received(
+    absl::FunctionRef<void(std::string_view channel, const NotificationBatch::Item&)> write) {
+  if (received_.empty()) return false;
+  std::ranges::pop_heap(received_, std::greater(), &UnreadBatch::get_sequence_number);
+  UnreadBatch& unread = received_.back();
+  const NotificationBatch::Item& item = unread.batch->items[unread.index];
+  write(get_client_channel(unread.batch->channel), item);
+  received_bytes_ -= measure_notification(unread.batch->channel, item.payload);
+  if (++unread.index < unread.batch->items.size()) {
+    std::ranges::push_heap(received_, std::greater(), &UnreadBatch::get_sequence_number);
+  } else {
+    received_.pop_back();
+    update_memory();
+  }
+  return true;
+}
+
+void Notifications::receive_batch(SiteId site,
+                                  const std::shared_ptr<const NotificationBatch>& batch) {
+  const std::vector<LogIndex>& start_indexes = channels_.at(batch->channel).start_indexes;
+  if (failure_ || start_indexes.empty()) return;
+  const LogIndex start_index = site < start_indexes.size() ? start_indexes[site] : LogIndex();
+  const auto first =
+      std::ranges::upper_bound(batch->items, start_index, {}, &NotificationBatch::Item::log_index);
+  if (first == batch->items.end()) return;
+  if (lacks_own_notification_) {
+    lacks_own_notification_ = std::ranges::count(first, batch->items.end(), process_id_,
+                                                 &NotificationBatch::Item::process_id) == 0;
+  }
+  received_.push_back({batch, static_cast<std::size_t>(first - batch->items.begin())});
+  received_bytes_ += received_.back().count_bytes();
+  std::ranges::push_heap(received_, std::greater(), &UnreadBatch::get_sequence_number);
+}
+
+// A session fails only between pages, so that what it has received has no gap.
+void Notifications::finish_page() {
+  if (failure_) return;
+  update_memory();
+  const std::size_t held_bytes = received_bytes_ + received_.size() * sizeof(NotificationBatch);
+  if (!kv::can_take_memory(budget_, held_bytes, 0)) {
+    failure_ = make_loss_error(
+        error_code::out_of_memory,
+        kv::make_connection_memory_error(budget_, "their queue", held_bytes).message);
+    received_.clear();
+    received_bytes_ = 0;
+    update_memory();
+  } else if (received_bytes_ > max_received_bytes) {
     failure_ = make_loss_error(
         error_code::program_limit_exceeded,
         fmt::format("over {} bytes of them wait for this session", max_received_bytes));
   }
-  schedule_delivery(0s);
+  schedule_delivery();
 }
 
 void Notifications::receive_gap(SiteId site) {
   if (failure_) return;
   failure_ = make_loss_error(error_code::connection_failure,
                              fmt::format("site {} no longer has all of them", site));
-  schedule_delivery(0s);
+  schedule_delivery();
 }
 
-void Notifications::schedule_delivery(Duration delay) {
-  if (received_.empty() && !failure_) return;
-  delivery_timer_ = session_.get_engine().start_timer(delay, [this] { deliver_received(); });
+void Notifications::schedule_delivery() {
+  if (!received_.empty() || failure_) hub_.schedule_delivery(*this);
 }
 
 // Either call may destroy the session.
 void Notifications::deliver_received() {
   if (!end_own_wait_) return session_.get_client().send_notifications();
-  if (has_own_notification_ || failure_) (*std::exchange(end_own_wait_, std::nullopt))(true);
+  if (!lacks_own_notification_ || failure_) (*std::exchange(end_own_wait_, std::nullopt))(true);
 }
 
 }  // namespace interlock::sql

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -21,9 +23,6 @@
 namespace interlock::sql {
 
 class Session;
-
-// Returns the name that clients use for the `channel` of a notification, which has its database.
-std::string_view get_client_channel(std::string_view channel);
 
 // A session's LISTEN and NOTIFY. Both take effect when its transaction commits.
 class Notifications final : private NotificationHub::Subscriber {
@@ -56,12 +55,14 @@ class Notifications final : private NotificationHub::Subscriber {
   void end_transaction(bool is_committed);
 
   bool is_listening() const { return !channels_.empty(); }
-  // Returns the next notification for the client, or null. No transaction may be open.
-  NotificationPointer take_received();
-  // If set, the connection must end once take_received() returns null: later ones are lost.
+  // Passes the next notification for the client to `write`, or returns false. No transaction may
+  // be open.
+  bool take_received(
+      absl::FunctionRef<void(std::string_view channel, const NotificationBatch::Item&)> write);
+  // If set, the connection must end once take_received() returns false: later ones are lost.
   const std::optional<Error>& get_failure() const { return failure_; }
-  // Calls SessionClient::send_notifications() after `delay`, if that has work.
-  void schedule_delivery(Duration delay);
+  // Calls SessionClient::send_notifications() later, if that has work.
+  void schedule_delivery();
 
  private:
   struct Unsent {
@@ -85,14 +86,31 @@ class Notifications final : private NotificationHub::Subscriber {
     bool is_committed = false;
   };
 
-  void receive_notification(SiteId site, const NotificationPointer& notification) override;
+  // The items of `batch` from `index` on.
+  struct UnreadBatch {
+    std::uint64_t get_sequence_number() const { return batch->items[index].sequence_number; }
+    std::size_t count_bytes() const;
+
+    std::shared_ptr<const NotificationBatch> batch;
+    std::size_t index = 0;
+  };
+
+  void receive_batch(SiteId site, const std::shared_ptr<const NotificationBatch>& batch) override;
+  void finish_page() override;
   void receive_gap(SiteId site) override;
+  void deliver_received() override;
   void remove_last_unsent();
-  void deliver_received();
+  bool is_notifying_itself() const;
+  void add_change(std::string channel, bool is_listen);
+  // Throws Error (53200) if the node's connections cannot hold `byte_count` more for `subject`.
+  void check_memory(std::string_view subject, std::size_t byte_count) const;
+  void update_memory();
 
   Session& session_;
   NotificationHub& hub_;
   const std::uint32_t process_id_;
+  MemoryBudget& budget_;
+  MemoryReservation memory_;  // Of all but the batches, which have their own.
 
   std::deque<Unsent> unsent_;
   absl::flat_hash_set<std::pair<std::string_view, std::string_view>> unsent_texts_;
@@ -101,13 +119,12 @@ class Notifications final : private NotificationHub::Subscriber {
 
   std::map<std::string, Channel> channels_;
   std::vector<ChannelChange> changes_;
-  std::deque<NotificationPointer> received_;
+  std::deque<UnreadBatch> received_;  // A min-heap by sequence number.
   std::size_t received_bytes_ = 0;
   std::optional<Error> failure_;
-  bool has_own_notification_ = false;      // Since make_send_operation().
+  bool lacks_own_notification_ = false;    // Since make_send_operation().
   bool expects_own_notification_ = false;  // From the last commit.
   std::optional<Future<bool>::Resolver> end_own_wait_;
-  TimerQueue::Timer delivery_timer_;
 };
 
 }  // namespace interlock::sql

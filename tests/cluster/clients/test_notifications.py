@@ -10,6 +10,7 @@ from forced_recovery import create_wagons, force_recovery_after
 from listener import Listener
 from local_cluster import wait_until
 from log_readers import follow_changes
+from region_cluster import run_region_cluster
 from regions import destroy_region, wait_for_takeover
 from support import (BY_SITE, RETRYABLE_ABORTS, SUCCESS, assert_script_results, fetch_value,
                      start_call, try_statement)
@@ -223,6 +224,19 @@ def test_takeover_loses_and_repeats_nothing(start_cluster):
     with pytest.raises(psycopg.OperationalError):
         local.read_until(lambda: False)
     assert len(set(local.list_payloads()) & set(stored)) == len(local.received)
+
+
+def test_listener_outlasts_a_failback_to_a_rebuilt_node():
+    """The new leader has installed a snapshot that is newer than the listener's position."""
+    with run_region_cluster([[1, 2], [2, 3], [3, 1]]) as cluster:
+        listener = Listener(cluster.connect(3), "events")
+        for number in range(2):
+            cluster.kill_nodes([(1, 1)])
+            cluster.insert_items(number, site=2)
+            cluster.start_node(1, 1)
+            cluster.run_topology("move-site", "--site=1", "--region=1")
+            cluster.wait_until_protected()
+            assert listener.take_payloads(cluster.connect(1)) == []
 
 
 def test_limits(start_cluster):
