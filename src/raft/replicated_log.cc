@@ -178,6 +178,7 @@ class Driver final : public ReplicatedLog {
             .is_blocked_by_old_disk = consensus_.is_blocked_by_old_disk(),
             .voters = configuration.voters,
             .learners = configuration.learners,
+            .generation = configuration.generation,
             .is_configuration_committed =
                 configuration.index <= node_.commit_index && !configuration.is_transitional()};
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+
 #include "base/id_set.h"
 #include "base/ids.h"
 
@@ -30,6 +32,7 @@ struct Status {
   // The latest configuration in this node's log. It takes effect before it commits.
   NodeSet voters;
   NodeSet learners;
+  std::uint64_t generation = 0;
   bool is_configuration_committed = true;  // False while it is transitional, too.
 };
 

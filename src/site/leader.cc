@@ -22,6 +22,9 @@ constexpr Duration max_clock_bound_lead = 3s;
 // A bound counts only once it is applied, so a slower log than this needs a longer lead.
 constexpr Duration slow_log_latency = 1s;
 constexpr Duration max_extra_clock_bound_lead = 12s;
+// A leader that has committed nothing for this long sends nothing to other sites. They then treat
+// it as failed, before they discard the versions that a stale read of its mirror needs.
+constexpr Duration silent_stall_timeout = 10s;
 constexpr std::size_t max_bulk_backlog_bytes = std::size_t{128} << 20;
 
 }  // namespace
@@ -443,8 +446,16 @@ LogicalTime Leader::close_timestamp() {
   return closed_timestamp;
 }
 
+// Even an idle leader proposes a clock bound twice a second.
+void Leader::update_commit_stall() {
+  const LogIndex index = resources_.raft_log.get_status().commit_index;
+  if (std::exchange(commit_index_, index) != index) commit_time_ = context_.now;
+  commit_stall_duration_ = context_.now - commit_time_;
+}
+
 void Leader::sweep_timeouts() {
   next_sweep_time_ = find_next_multiple(context_.now, txn::sweep_interval);
+  update_commit_stall();
   log_.activate_cluster_version(resources_.supported_versions.get_cluster_version());
   tuner_.set_cluster_version(log_.get_cluster_version());
   for (const SiteId site : context_.get_sites()) {
@@ -569,7 +580,9 @@ void Leader::send_messages() {
 
 void Leader::send_to_node(NodeAddress destination, StreamKind stream_kind,
                           proto::SiteMessage message) {
-  if (!add_witness_fields(destination, stream_kind, message)) return;
+  if (commit_stall_duration_ >= silent_stall_timeout ||
+      !add_witness_fields(destination, stream_kind, message))
+    return;
   stamp_message(destination.site, message);
   proto::PeerMessage envelope;
   *envelope.mutable_site() = std::move(message);

@@ -128,6 +128,7 @@ class Leader {
   void receive_call(SiteId source, const proto::RemoteCall& call);
   void answer_position_request(const proto::GatewayRequest& request);
   void sweep_timeouts();
+  void update_commit_stall();
   NodeSet get_site_nodes(SiteId site) const {
     return resources_.topology.get_known()->get_site(site).get_connected_nodes();
   }
@@ -190,6 +191,9 @@ class Leader {
   txn::LogicalTime last_renewal_clock_ = 0;
   Duration extra_clock_bound_lead_{};
   txn::SiteMask reported_unreachable_sites_ = 0;  // As last logged.
+  LogIndex commit_index_;
+  TimePoint commit_time_;             // When `commit_index_` last advanced.
+  Duration commit_stall_duration_{};  // Since then, at the last sweep.
   Duration queue_delay_{};
   TimePoint next_queue_delay_time_;
   TimePoint next_sweep_time_;

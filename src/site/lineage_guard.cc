@@ -278,7 +278,7 @@ std::uint64_t LineageGuard::get_origin() const {
 }
 
 Term LineageGuard::get_takeover_term() const {
-  return txn::get_first_term(state_.get_standby().get_stream().epoch());
+  return txn::get_first_term(get_complete_epoch(state_.get_standby().get_stream()));
 }
 
 void LineageGuard::stamp_message(SiteId destination, proto::PeerMessage& message) const {

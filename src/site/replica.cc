@@ -210,6 +210,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   const mvcc::VersionStore& get_versions() const override { return state_.get_versions(); }
+  const StandbyState& get_standby_state() const override { return state_.get_standby(); }
 
   void check_invariants() const override {
     if (leader_) leader_->check_invariants();
@@ -546,20 +547,15 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void receive_takeover_message(NodeAddress source, proto::TakeoverMessage message) {
     const TimePoint now = environment_.get_time();
     if (message.has_reply())
-      return candidate_.receive_reply(source.site, std::move(*message.mutable_reply()), now);
+      return candidate_.receive_reply(source, std::move(*message.mutable_reply()), now);
     if (message.has_fenced_term()) return candidate_.record_fence(message.fenced_term(), now);
-    if (message.has_node_reply())
-      return candidate_.receive_node_reply(source, message.node_reply(), now);
-    const std::uint64_t origin = lineage_guard_.get_origin();
-    if (!message.has_request() || source.site == options_.address.site ||
-        (origin != 0 && message.request().origin() != origin))
-      return;
-    if (auto reply = candidate_.make_node_reply(message.request())) {
-      proto::TakeoverMessage answer;
-      *answer.mutable_node_reply() = std::move(*reply);
-      send_takeover_message(source, std::move(answer));
+    if (message.has_member_reply()) return candidate_.receive_member_reply(message.member_reply());
+    if (!message.has_request() || message.request().origin() != lineage_guard_.get_origin()) return;
+    if (source.site == options_.address.site) {
+      *message.mutable_member_reply() = candidate_.make_member_reply(message.request());
+      return send_takeover_message(source, std::move(message));
     }
-    if (!leader_ || message.request().origin() != origin) return;
+    if (!leader_) return;
     if (auto reply = leader_->receive_takeover_request(source, message.request())) {
       *message.mutable_reply() = std::move(*reply);
       send_takeover_message(source, std::move(message));
@@ -755,6 +751,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       ~options_.seed,
       {.get_topology = [this]() -> const kv::Topology& { return *topology_.get_known(); },
        .get_origin = [this] { return lineage_guard_.get_origin(); },
+       .get_cluster_version = [this] { return state_.get_cluster_version(); },
        .send_request =
            [this](NodeAddress destination, const proto::TakeoverRequest& request) {
              proto::TakeoverMessage message;

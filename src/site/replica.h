@@ -29,6 +29,8 @@
 
 namespace interlock::site {
 
+class StandbyState;
+
 // Bulk messages use their own stream, so that they do not delay votes and heartbeats. The change
 // stream and the copies of existing rows for mirrors have theirs too.
 enum class StreamKind { control, bulk, changes, copies };
@@ -150,6 +152,7 @@ class Replica {
 
   virtual ReplicaStatus get_status() const = 0;
   virtual const mvcc::VersionStore& get_versions() const = 0;
+  virtual const StandbyState& get_standby_state() const = 0;
   // Aborts the process if an invariant is broken. It takes time linear in the open transactions.
   virtual void check_invariants() const = 0;
 };

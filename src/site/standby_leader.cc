@@ -7,6 +7,7 @@
 
 #include "kv/survival.h"
 #include "site/leader.h"
+#include "site/standby/timeouts.h"
 
 namespace interlock::site {
 namespace {
@@ -54,6 +55,7 @@ void Leader::follow_survival() {
   witness_.sweep_timeouts();
   if (!streamer_) return;
   streamer_->sweep_timeouts();
+  streamer_->set_stalled(commit_stall_duration_ >= commit_stall_timeout);
   if (!should_stream(resources_.topology, resources_.state)) streamer_->begin_stop();
   if (streamer_->is_stopping() && streamer_->can_stop() &&
       !std::exchange(has_stopped_stream_, true)) {
@@ -88,7 +90,9 @@ void Leader::receive_site_message(SiteId source, proto::SiteMessage message, boo
 std::optional<proto::TakeoverReply> Leader::receive_takeover_request(
     NodeAddress candidate, const proto::TakeoverRequest& request) {
   update_time();
-  if (!context_.is_version_active(ClusterVersion::v5)) return std::nullopt;
+  if (!context_.is_version_active(ClusterVersion::v5) ||
+      commit_stall_duration_ >= commit_stall_timeout)
+    return std::nullopt;
   return witness_.receive_request(candidate, request);
 }
 

@@ -1,7 +1,7 @@
 set(check_model ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh)
 
 # Each model must have no violation, and must have one with each DEFECT_ macro that it mentions.
-foreach(model IN ITEMS catalog commit lease membership restart)
+foreach(model IN ITEMS catalog commit epochs lease membership restart)
   set(path ${CMAKE_CURRENT_SOURCE_DIR}/${model}.pml)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
   add_test(NAME model_${model} COMMAND ${check_model} ${path} 0)

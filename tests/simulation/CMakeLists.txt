@@ -120,6 +120,8 @@ add_test(NAME simulation_with_survival_and_node_changes
 add_test(NAME simulation_with_standby
          COMMAND simulate --standby --seeds 1:100 --require "fault: destroy region=5"
                  --require "fault: roll back region=5" --require "failbacks=20"
+                 --require "fault: mix region's disks=5" --require "fault: stall region's disks=3"
+                 --require "protections checked=10000"
                  --require "restarts of standbys at a region's loss=5"
                  --require "restarts of the cluster at a region's loss=3"
                  --require "schema changes without a region=10" --require "availability probes=10")

@@ -67,6 +67,7 @@ void Cluster::observe_topology(Node& node, const kv::Topology& topology) {
   const bool is_newest = topology.epoch > get_topology().epoch;
   if (is_newest && scenario_.has_standby && topology.survival != get_topology().survival)
     term_change_deadline_ = context_.get_time() + get_recovery_allowance(scenario_);
+  if (is_newest) check_added_nodes(topology);
   if (topologies_.emplace(topology.epoch, topology).first->second != topology) {
     throw Violation("diverged topology: {} has another content for epoch={}", address,
                     topology.epoch);
@@ -79,6 +80,14 @@ void Cluster::observe_topology(Node& node, const kv::Topology& topology) {
   if (site == 0) ++context_.statistics["node changes finished"];
   add_nodes();
   if (topology_observer_) topology_observer_(node);
+}
+
+void Cluster::check_added_nodes(const kv::Topology& next) const {
+  for (const NodeAddress address :
+       get_topology().list_nodes(kv::NodeState::joining, kv::NodeState::joining)) {
+    if (next.find_node(address)->state == kv::NodeState::active && !nodes_.at(address).has_started)
+      throw Violation("empty replacement: {} is active, but has never started", address);
+  }
 }
 
 bool Cluster::has_been_leaving(NodeAddress address) const {

@@ -107,6 +107,7 @@ class Cluster {
   // Creates the nodes of get_topology() that do not exist yet.
   void add_nodes();
   void observe_topology(Node& node, const kv::Topology& topology);
+  void check_added_nodes(const kv::Topology& next) const;
   void check_raft_invariants(Node& node);
   void check_cluster_version(const Node& node) const;
   void report_commits(const Node& node, const raft::Status& status);

@@ -75,6 +75,7 @@ struct Machine {
   std::chrono::nanoseconds time_per_byte{};
   std::chrono::nanoseconds time_per_round{};
   std::chrono::nanoseconds time_per_lock{};
+  TimePoint disk_stall_end_time;  // No operation that starts before it ends earlier.
   TimePoint slow_disk_end_time;
   Duration min_slow_disk_latency{};
   Duration max_slow_disk_latency{};

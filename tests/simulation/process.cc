@@ -418,6 +418,8 @@ void Process::spend_processor_time() {
 }
 
 Duration Process::draw_disk_latency() {
+  if (context_.get_time() < machine_.disk_stall_end_time)
+    return machine_.disk_stall_end_time - context_.get_time();
   return context_.get_time() < machine_.slow_disk_end_time
              ? context_.draw_duration(machine_.min_slow_disk_latency,
                                       machine_.max_slow_disk_latency)

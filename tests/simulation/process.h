@@ -60,6 +60,7 @@ class Process final : site::ReplicaEnvironment,
   const support::RowMap& get_rows() const { return row_store_.get_rows(); }
   const kv::RowReader& get_row_store() const { return row_store_; }
   const mvcc::VersionStore& get_versions() const { return replica_->get_versions(); }
+  const site::StandbyState& get_standby_state() const { return replica_->get_standby_state(); }
   const mirror::MirrorSet& get_mirrors() const { return views_; }
   const support::MemoryMirrorStore* find_mirror_store(SiteId source) const;
   support::RowMap get_mirror_rows(SiteId source) const;

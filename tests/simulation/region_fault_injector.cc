@@ -14,8 +14,10 @@ namespace {
 constexpr Duration max_takeover_duration = 10s;
 constexpr Duration max_cluster_restart_duration = 20s;  // The sites resume before the takeover.
 constexpr Duration max_protection_age = 1500ms;         // A leader notices a silent node within it.
-constexpr std::array region_fault_names = {"destroy region", "roll back region", "crash region",
-                                           "pause region",   "isolate region",   "cut region link"};
+constexpr std::size_t max_snapshot_count = 8;
+constexpr std::array region_fault_names = {
+    "destroy region",       "roll back region", "mix region's disks", "crash region",
+    "stall region's disks", "pause region",     "isolate region",     "cut region link"};
 
 // Each of these may take a site's protection away at any time.
 bool has_other_faults(const Scenario& scenario) {
@@ -31,13 +33,85 @@ RegionFaultInjector::RegionFaultInjector(Context& context, const Scenario& scena
       cluster_(cluster),
       client_(context, cluster, 1, "region probe") {}
 
+std::vector<Task<>> RegionFaultInjector::create_tasks(TimePoint end_time) {
+  take_snapshot();
+  std::vector<Task<>> tasks;
+  tasks.push_back(inject_faults(end_time));
+  tasks.push_back(take_snapshots(end_time));
+  tasks.push_back(protection_checker_.check_sites(end_time));
+  return tasks;
+}
+
+// They are of any moment, also of a takeover, and of each step of a change of the topology.
+Task<> RegionFaultInjector::take_snapshots(TimePoint end_time) {
+  for (std::uint64_t epoch = 0; context_.get_time() < end_time; co_await context_.sleep_for(20ms)) {
+    const std::uint64_t previous_epoch = std::exchange(epoch, cluster_.get_topology().epoch);
+    if (context_.random.draw_chance(epoch != previous_epoch ? 0.5 : 0.01)) take_snapshot();
+  }
+}
+
+void RegionFaultInjector::take_snapshot() {
+  if (snapshots_.size() == max_snapshot_count) {
+    snapshots_.erase(
+        std::next(snapshots_.begin(),
+                  static_cast<std::ptrdiff_t>(context_.random.draw_below(max_snapshot_count))));
+  }
+  Snapshot& snapshot = snapshots_.emplace_back();
+  for (const auto& [address, node] : cluster_.get_nodes()) snapshot[address] = node.machine.disk;
+}
+
+const RegionFaultInjector::Snapshot& RegionFaultInjector::draw_snapshot() {
+  Random& random = context_.random;
+  return random.draw_chance(0.6) ? snapshots_.back()
+                                 : snapshots_[random.draw_below(snapshots_.size())];
+}
+
+void RegionFaultInjector::replace_disk(Node& node, const Snapshot& snapshot) {
+  const auto disk = snapshot.find(node.machine.address);
+  node.machine.disk = disk != snapshot.end() ? disk->second : Disk();
+  replaced_disk_nodes_.insert(node.machine.address);
+  protection_checker_.record_replaced_disk();
+}
+
+// The faults that replace disks have the most variants, so they get half of the draws.
+RegionFaultInjector::Kind RegionFaultInjector::draw_kind() {
+  Random& random = context_.random;
+  if (can_replace_disks() && random.draw_chance(0.5)) {
+    return draw_choice(random, {Kind::destroy, Kind::roll_back, Kind::roll_back, Kind::mix_disks,
+                                Kind::mix_disks});
+  }
+  return draw_choice(random,
+                     {Kind::crash, Kind::stall_disks, Kind::pause, Kind::isolate, Kind::cut_link});
+}
+
+// Takes a snapshot just before the loss of `region`, and drops some of the messages in between. The
+// snapshot may then have every witnessed entry, and the surviving nodes may lack some.
+Task<> RegionFaultInjector::lose_last_messages(kv::RegionId region) {
+  Random& random = context_.random;
+  const auto draw_delay = [&] {
+    return from_milliseconds(to_milliseconds(scenario_.max_round_trip) * random.draw_uniform(0, 1));
+  };
+  take_snapshot();
+  co_await context_.sleep_for(draw_delay() / 2);
+  const Duration duration = draw_delay();
+  for (const SiteId site : cluster_.get_topology().get_sites())
+    cluster_.record_fault(site, site, context_.get_time() + duration);
+  const bool cuts_wan = random.draw_chance(0.5);
+  for (const NodeAddress destination : cluster_.get_topology().list_nodes()) {
+    const bool is_remote = cluster_.get_topology().find_node(destination)->region != region;
+    if (cuts_wan ? !is_remote : random.draw_chance(0.5)) continue;
+    for (const Node* source : list_nodes(region)) {
+      cluster_.get_network().add_fault({source->machine.address, destination},
+                                       {.loss_probability = 1},
+                                       duration + scenario_.max_round_trip);
+    }
+  }
+  co_await context_.sleep_for(duration);
+}
+
 Task<> RegionFaultInjector::inject_faults(TimePoint end_time) {
   Random& random = context_.random;
   while (true) {
-    for (const auto& [address, node] : cluster_.get_nodes()) {
-      if (!old_disks_.contains(address) || random.draw_chance(0.3))
-        old_disks_[address] = node.machine.disk;
-    }
     co_await context_.sleep_for(context_.draw_duration(1ms, 3s));
     while (context_.get_time() < end_time && !are_sites_protected()) {
       if (scenario_.has_standby) co_await fail_back(end_time);
@@ -45,18 +119,23 @@ Task<> RegionFaultInjector::inject_faults(TimePoint end_time) {
     }
     if (context_.get_time() >= end_time) co_return;
 
-    auto kind = static_cast<Kind>(random.draw_below(region_fault_names.size()));
-    if (kind <= Kind::roll_back && !can_replace_disks()) kind = Kind::isolate;
+    const Kind kind = draw_kind();
     const kv::RegionId region = 1 + random.draw_below(scenario_.region_count);
+    if (kind <= Kind::mix_disks && random.draw_chance(0.8)) co_await lose_last_messages(region);
+    const bool restarts_others =
+        scenario_.has_standby && kind <= Kind::mix_disks && random.draw_chance(0.6);
+    const bool restarts_voters = restarts_others && random.draw_chance(0.5);
+    const Duration timeout = restarts_voters ? max_cluster_restart_duration : max_takeover_duration;
     const Duration duration =
-        random.draw_chance(0.3) ? max_takeover_duration + 1s : context_.draw_duration(10ms, 5s);
-    const TimePoint fault_end_time = context_.get_time() + duration;
-    const TimePoint wait_end_time = context_.get_time() + std::max(duration, max_protection_age);
+        random.draw_chance(0.3) ? timeout + 1s : context_.draw_duration(10ms, 5s);
+    const TimePoint start_time = context_.get_time();
     inject_fault(kind, region, duration);
-    if (scenario_.has_standby && kind <= Kind::roll_back)
-      co_await restart_other_nodes(region, fault_end_time);
-    if (!has_other_faults(scenario_) && kind != Kind::cut_link)
-      co_await check_service(region, fault_end_time, max_takeover_duration);
+    if (restarts_others) restart_other_nodes(region, restarts_voters);
+    if (!has_other_faults(scenario_) && kind != Kind::cut_link) {
+      const bool may_block = kind <= Kind::mix_disks;  // Their return need not end the outage.
+      co_await check_service(region, start_time + (may_block ? timeout + 1s : duration), timeout);
+    }
+    const TimePoint wait_end_time = start_time + std::max(duration, max_protection_age);
     co_await context_.sleep_for(std::max<Duration>(wait_end_time - context_.get_time(), 0s));
   }
 }
@@ -116,9 +195,12 @@ bool RegionFaultInjector::are_sites_protected() {
 // Other faults can delay a leader's report for any time, and change the voters meanwhile.
 bool RegionFaultInjector::can_replace_disks() {
   if (!has_other_faults(scenario_)) return true;
-  // A site that restarts whole needs every other, so that would be a second loss.
-  if (scenario_.has_standby) return false;
   const kv::Topology& topology = cluster_.get_topology();
+  // Another fault may cut a witness off, which would be the loss of a second region.
+  if (scenario_.has_standby) {
+    return scenario_.fault_kinds.empty() && !scenario_.has_upgrade &&
+           topology.find_changing_site() == 0;
+  }
   std::erase_if(replaced_disk_nodes_, [&](NodeAddress address) {
     const Node& node = cluster_.get_nodes().at(address);
     return topology.is_removed(address) ||
@@ -152,18 +234,23 @@ void RegionFaultInjector::inject_fault(Kind kind, kv::RegionId region, Duration 
     return cut_links(list_nodes(region), list_nodes(region, /*is_inside=*/false), duration);
   if (kind == Kind::cut_link)
     return cut_links(list_nodes(region), list_nodes(region % scenario_.region_count + 1), duration);
+  const Snapshot& snapshot = draw_snapshot();
   for (Node* node : list_nodes(region)) {
     if (!node->process || node->process->is_paused()) continue;
-    if (kind == Kind::pause) {
+    if (kind == Kind::stall_disks) {
+      node->machine.disk_stall_end_time = end_time;
+    } else if (kind == Kind::pause) {
       node->pause_end_time = end_time;
       node->pause_duration += duration;
       node->process->pause_until(end_time);
-      continue;
+    } else if (kind != Kind::mix_disks) {
+      crash_node(*node, duration);
+      if (kind != Kind::crash) replace_disk(*node, kind == Kind::destroy ? Snapshot() : snapshot);
+    } else if (context_.random.draw_chance(0.7)) {
+      crash_node(*node, context_.draw_duration(1ms, duration));
+      if (context_.random.draw_chance(0.9))
+        replace_disk(*node, context_.random.draw_chance(0.2) ? Snapshot() : draw_snapshot());
     }
-    crash_node(*node, duration);
-    if (kind == Kind::crash) continue;
-    node->machine.disk = kind == Kind::destroy ? Disk() : old_disks_[node->machine.address];
-    replaced_disk_nodes_.insert(node->machine.address);
   }
 }
 
@@ -172,25 +259,18 @@ void RegionFaultInjector::crash_node(Node& node, Duration duration) {
   context_.loop.schedule_task(duration, [this, &node] { cluster_.start_node(node); });
 }
 
-// Restarts no node, the standby nodes or all nodes, with their disks. In the last case the sites
-// wait for the nodes of `lost_region`, which start at `return_time`.
-Task<> RegionFaultInjector::restart_other_nodes(kv::RegionId lost_region, TimePoint return_time) {
-  if (context_.random.draw_chance(0.4)) co_return;
-  const bool restarts_voters = context_.random.draw_chance(0.5);
+// Restarts the standby nodes or all nodes, with their disks.
+void RegionFaultInjector::restart_other_nodes(kv::RegionId lost_region, bool restarts_voters) {
   const char* name = restarts_voters ? "restarts of the cluster" : "restarts of standbys";
   context_.trace_event("FAULT {}", name);
   ++context_.statistics[fmt::format("{} at a region's loss", name)];
   for (Node* node : list_nodes(lost_region, /*is_inside=*/false)) {
-    if (restarts_voters || node->process->get_status().is_standby)
+    if (node->process && (restarts_voters || node->process->get_status().is_standby))
       crash_node(*node, context_.draw_duration(1ms, 1s));
   }
-  if (!restarts_voters) co_return;
-  const TimePoint start_time = std::max(return_time, context_.get_time() + 1s);
+  if (!restarts_voters) return;
   for (const SiteId site : cluster_.get_topology().get_sites())
-    cluster_.record_fault(site, site, start_time + max_takeover_duration);
-  co_await context_.sleep_for(start_time - context_.get_time());
-  co_await check_service(lost_region, start_time + max_cluster_restart_duration + 1s,
-                         max_cluster_restart_duration);
+    cluster_.record_fault(site, site, context_.get_time() + max_takeover_duration + 1s);
 }
 
 void RegionFaultInjector::cut_links(std::vector<Node*> first, std::vector<Node*> second,

@@ -126,7 +126,9 @@ class Simulation {
 
     const TimePoint end_time = context_.get_time() + scenario_.load_duration;
     start_task(fault_injector_.inject_faults(end_time));
-    if (region_faults_) start_task(region_faults_->inject_faults(end_time));
+    if (region_faults_) {
+      for (Task<>& task : region_faults_->create_tasks(end_time)) start_task(std::move(task));
+    }
     if (scenario_.has_upgrade) start_task(fault_injector_.upgrade_nodes());
     start_task(schema_client_.change_schema(end_time));
     start_task(mirror_checker_.switch_mirrors(end_time));

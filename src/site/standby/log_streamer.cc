@@ -24,9 +24,6 @@ constexpr std::uint64_t max_backlog_bytes = std::uint64_t{8} << 20;
 constexpr Duration max_segment_queue_delay = 500ms;
 constexpr Duration max_delay_per_write_byte = 2us;
 constexpr Duration max_write_delay = 8s;
-// A leader proposes an entry twice a second. If none commits for this long, as with stalled disks,
-// it stops renewing its region lease, so that the standby takes over.
-constexpr Duration commit_stall_timeout = 4s;
 // A witness that lags by more could not log a promise within a campaign.
 constexpr Duration max_witness_lag = campaign_timeout;
 
@@ -37,7 +34,7 @@ LogStreamer::LogStreamer(txn::LeaderContext& context, const raft::ReplicatedLog&
     : context_(context),
       raft_log_(raft_log),
       stream_term_(stream.stream_term()),
-      commit_time_(context.now),
+      partial_campaign_id_(stream.partial_campaign_id()),
       cursor_(raft_log.get_log()) {
   floor_.index = std::max<LogIndex>(stream.floor_index(), raft_log.get_log().get_base_index());
   floor_.term = raft_log.get_log().get_term(floor_.index);
@@ -159,12 +156,13 @@ std::optional<proto::LogSegment> LogStreamer::take_segment(SiteId site) {
       peer.sent_index < std::min(required_index_, get_window_end()) && is_heard(site) &&
       get_end_offset(peer.sent_index) - get_end_offset(peer.acknowledged_index) <
           max_unacknowledged_segment_bytes;
-  if (!has_entries && (context_.now < peer.segment_time + lease_renewal_interval / 2 ||
-                       context_.now >= commit_time_ + commit_stall_timeout))
+  if (!has_entries &&
+      (context_.now < peer.segment_time + lease_renewal_interval / 2 || is_stalled_))
     return std::nullopt;
   peer.segment_time = context_.now;
   proto::LogSegment segment;
   segment.set_stream_term(stream_term_);
+  segment.set_partial_campaign_id(partial_campaign_id_);
   segment.set_floor_index(floor_.index);
   segment.set_send_time_us(context_.now.time_since_epoch().count());
   segment.set_has_lease(has_lease());
@@ -225,9 +223,6 @@ void LogStreamer::receive_receipt(SiteId source, Term source_term,
 }
 
 void LogStreamer::sweep_timeouts() {
-  if (const LogIndex index = raft_log_.get_status().commit_index;
-      std::exchange(commit_index_, index) != index)
-    commit_time_ = context_.now;
   for (auto& [site, peer] : peers_) {
     const Duration timeout =
         segment_retransmission_timeout + 2 * context_.round_trip_times.get_estimate(site) +

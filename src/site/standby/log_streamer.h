@@ -55,6 +55,8 @@ class LogStreamer {
   // `unapplied_bytes` are proposed, and will be sent too.
   bool admit_write(std::size_t byte_count, std::size_t unapplied_bytes);
 
+  // A leader that cannot commit does not renew its region lease, so that the standby takes over.
+  void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
   // From now on no standby may take over.
   void begin_stop() { is_stopping_ = true; }
   bool is_stopping() const { return is_stopping_; }
@@ -118,10 +120,10 @@ class LogStreamer {
   txn::LeaderContext& context_;
   const raft::ReplicatedLog& raft_log_;
   const Term stream_term_;
+  const std::uint64_t partial_campaign_id_;
   NodeSet standby_nodes_;
   NodeSet staying_standby_nodes_;
-  LogIndex commit_index_ = 0;
-  TimePoint commit_time_;  // When `commit_index_` last advanced.
+  bool is_stalled_ = false;
   raft::LogCursor cursor_;
   raft::LogPosition floor_;  // The window has the entries after it.
   std::uint64_t floor_offset_ = 0;

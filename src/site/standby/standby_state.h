@@ -19,6 +19,11 @@ void apply_promise(const proto::Promise& promise, proto::WitnessedSite& site);
 // The witness drops the messages of the leaders of lower epochs.
 std::uint64_t get_fence_epoch(const proto::WitnessedSite& site);
 
+// Returns the last epoch at whose start every witness has vouched for the log.
+inline std::uint64_t get_complete_epoch(const proto::LogStream& stream) {
+  return stream.partial_campaign_id() != 0 ? stream.complete_epoch() : stream.epoch();
+}
+
 // The part of a site's replicated state that survival "standby" adds. See docs/standby.md.
 class StandbyState {
  public:

@@ -32,6 +32,9 @@ constexpr Duration failed_campaign_report_interval = 30s;
 // Every witness sends its tail with its promise, so a longer one is first fetched from one of them.
 constexpr std::uint64_t max_promised_tail_bytes = 8192;
 constexpr Duration fetch_timeout = 10s;
+// A leader's pre-vote waits this long after its first answer. It outlasts a distant witness's
+// election and handshake, because only that witness may know that this site's disks are old.
+constexpr Duration silent_witness_timeout = 5s;
 
 using txn::get_takeover_epoch;
 
@@ -98,6 +101,7 @@ StreamRole TakeoverCandidate::begin_leadership(Term term, bool should_stream,
   const std::uint64_t epoch = get_takeover_epoch(term);
   campaign_.reset();
   fetched_segments_.clear();
+  is_log_outdated_ = false;
   stream = state_.get_stream();
   const bool is_stream_approved = std::exchange(approved_restart_term_, {}) == status.restart_term;
   if (!state_.is_streaming() && !(should_stream && is_stream_approved))
@@ -105,12 +109,16 @@ StreamRole TakeoverCandidate::begin_leadership(Term term, bool should_stream,
   // After a forced recovery, the witnesses have entries that this log will never have.
   if (!state_.is_streaming() || status.forced_recovery_term > stream.stream_term()) {
     stream.clear_previous_epoch_index();
+    stream.clear_partial_campaign_id();
     stream.set_stream_term(term);
     stream.set_floor_index(status.applied_index);
   } else if (adoption_ && adoption_->epoch == epoch &&
              adoption_->restart_term == status.restart_term) {
     if (adoption_->has_rival) raft_log_.raise_generation(txn::get_first_term(epoch).get_value());
     if (stream.epoch() != epoch) {
+      stream.set_complete_epoch(adoption_->partial_campaign_id != 0 ? get_complete_epoch(stream)
+                                                                    : 0);
+      stream.set_partial_campaign_id(adoption_->partial_campaign_id);
       stream.set_previous_epoch(stream.epoch());
       stream.set_previous_epoch_index(adoption_->verified_index);
     }
@@ -157,28 +165,44 @@ bool TakeoverCandidate::should_campaign(const raft::Status& status, TimePoint no
     const bool is_ending_term = adoption_ && adoption_->epoch > get_takeover_epoch(status.term);
     return !is_ending_term && (role_ == StreamRole::unverified || is_fenced);
   }
-  if (status.role == raft::Role::leader || raft_log_.is_installing_snapshot()) return false;
+  // A node with a stalled disk would win the promises, and then never lead.
+  if (status.role == raft::Role::leader || raft_log_.is_installing_snapshot() ||
+      now >= disk_progress_time_ + lease_expiry_wait)
+    return false;
   if (status.learners.contains(address_.node)) {
     const NodeSet lower_learners = status.learners & NodeSet::from_count(address_.node - 1);
     return now >= *lease_time_ + lease_expiry_wait +
                       standby_campaign_spacing * static_cast<int>(lower_learners.size());
   }
   // The entries of an unverified leader can have the terms and indexes of other entries.
-  return continues_epoch(status) && now >= *lease_time_ + voter_campaign_delay;
+  // The standby gets its pre-votes later if the leader is only stalled, as this voter may be too.
+  const Duration stall_delay = status.leader != 0 ? commit_stall_timeout : 0s;
+  return continues_epoch(status) && now >= *lease_time_ + voter_campaign_delay + stall_delay;
 }
 
 void TakeoverCandidate::advance_time(TimePoint now) {
   const raft::Status status = raft_log_.get_status();
   if (!lease_time_) lease_time_ = now;
+  const raft::Log& log = raft_log_.get_log();
+  if (std::exchange(durable_index_, log.get_durable_index()) != log.get_durable_index() ||
+      !log.has_pending_writes())
+    disk_progress_time_ = now;
   if (withdrawal_ && now >= withdrawal_->deadline) withdrawal_.reset();
   if (withdrawal_) send_requests(*withdrawal_);
   if (campaign_) {
     const bool is_obsolete = campaign_->request.step() != proto::TakeoverRequest::PROMISE &&
                              !should_campaign(status, now);
-    if (is_obsolete || now >= campaign_->deadline ||
-        campaign_->request.is_leader() != role_.has_value())
+    if (is_obsolete || campaign_->request.is_leader() != role_.has_value())
       return end_campaign(now);
+    const bool is_leader_pre_vote =
+        role_ && campaign_->request.step() == proto::TakeoverRequest::PRE_VOTE;
+    if (now >= campaign_->deadline) {
+      if (!is_leader_pre_vote || !may_skip_witnesses()) return end_campaign(now);
+      campaign_->skipped_sites = get_missing_sites();
+      return finish_pre_vote(now);
+    }
     if (campaign_->tail_source == 0) send_requests(*campaign_);
+    if (is_leader_pre_vote) send_member_requests();
     return;
   }
   if (now < next_campaign_time_ || !should_campaign(status, now)) return;
@@ -204,14 +228,29 @@ void TakeoverCandidate::send_requests(const Campaign& campaign) const {
                               (reply->second.is_witnessed() ||
                                campaign.request.step() != proto::TakeoverRequest::PROMISE);
     if (campaign.tail_source != 0 ? node.site == campaign.tail_source
-                                  : node.site != address_.site && !has_answered)
+                                  : node.site != address_.site && !has_answered &&
+                                        !campaign.skipped_sites.contains(node.site))
       callbacks_.send_request(node, campaign.request);
+  }
+}
+
+void TakeoverCandidate::send_member_requests() const {
+  const kv::Topology::Site& site = callbacks_.get_topology().get_site(address_.site);
+  for (const NodeId node : site.get_connected_nodes() - NodeSet{address_.node}) {
+    proto::TakeoverRequest request = campaign_->request;
+    for (const proto::TakeoverReply& reply : std::views::values(campaign_->replies)) {
+      for (const proto::Promise& promise : reply.site().promises()) {
+        if (promise.node() == node) request.add_open_campaign_ids(promise.campaign_id());
+      }
+    }
+    callbacks_.send_request({address_.site, node}, request);
   }
 }
 
 void TakeoverCandidate::end_campaign(TimePoint now) {
   if (campaign_->request.step() == proto::TakeoverRequest::PROMISE) {
     withdrawal_ = Campaign{campaign_->request, now + withdrawal_duration};
+    withdrawal_->skipped_sites = campaign_->skipped_sites;
     withdrawal_->request.set_step(proto::TakeoverRequest::WITHDRAWAL);
     send_requests(*withdrawal_);
   }
@@ -221,51 +260,65 @@ void TakeoverCandidate::end_campaign(TimePoint now) {
   campaign_.reset();
 }
 
-void TakeoverCandidate::receive_reply(SiteId source, proto::TakeoverReply reply, TimePoint now) {
+void TakeoverCandidate::receive_reply(NodeAddress source, proto::TakeoverReply reply,
+                                      TimePoint now) {
   if (!campaign_ || reply.campaign_id() != campaign_->request.campaign_id() ||
-      reply.step() != campaign_->request.step() || !get_witnesses().contains(source) ||
+      reply.step() != campaign_->request.step() ||
+      !(get_witnesses() - campaign_->skipped_sites).contains(source.site) ||
       campaign_->request.is_leader() != role_.has_value())
     return;
   if (!reply.is_granted()) return end_campaign(now);
   if (reply.step() == proto::TakeoverRequest::FETCH)
     return receive_tail_page(std::move(reply), now);
-  proto::TakeoverReply& stored = campaign_->replies[source];
-  if (!stored.is_witnessed() && reply.primary_term() >= stored.primary_term())
+  if (role_ && reply.step() == proto::TakeoverRequest::PRE_VOTE && campaign_->replies.empty())
+    campaign_->deadline = now + silent_witness_timeout;
+  proto::TakeoverReply& stored = campaign_->replies[source.site];
+  if (!stored.is_witnessed() && reply.primary_term() >= stored.primary_term()) {
     stored = std::move(reply);
+    campaign_->answering_nodes[source.site] = source.node;
+  }
   drop_outdated_replies();
+  if (role_ && !has_witnessed_entries()) is_log_outdated_ = true;
   finish_step(now);
 }
 
-std::optional<proto::TakeoverNodeReply> TakeoverCandidate::make_node_reply(
+// A takeover raises the generation before this node leads, and so before its stream has the epoch.
+std::uint64_t TakeoverCandidate::get_latest_epoch() const {
+  return std::max(state_.get_stream().epoch(),
+                  get_takeover_epoch(raft_log_.get_status().generation));
+}
+
+proto::TakeoverMemberReply TakeoverCandidate::make_member_reply(
     const proto::TakeoverRequest& request) const {
-  if (!request.is_leader() || request.step() == proto::TakeoverRequest::WITHDRAWAL)
-    return std::nullopt;
-  const raft::Status status = raft_log_.get_status();
-  proto::TakeoverNodeReply reply;
+  proto::TakeoverMemberReply reply;
   reply.set_campaign_id(request.campaign_id());
-  if (!status.voters.contains(address_.node)) {
-    if (status.leader != 0) reply.set_max_primary_term(status.term);
-  } else if (state_.is_streaming() && status.applied_index == status.last_index) {
-    reply.set_max_primary_term(state_.get_stream().primary_term());
-  } else {
-    reply.set_max_primary_term(raft_log_.get_log().get_last_position().term);
+  reply.set_stream_term(state_.get_stream().stream_term());
+  reply.set_epoch(get_latest_epoch());
+  reply.set_verified_index(state_.get_verified_index());
+  for (const std::uint64_t id : request.open_campaign_ids()) {
+    if (!campaign_ || campaign_->request.campaign_id() != id) reply.add_ended_campaign_ids(id);
   }
   return reply;
 }
 
-void TakeoverCandidate::receive_node_reply(NodeAddress source,
-                                           const proto::TakeoverNodeReply& reply, TimePoint now) {
-  if (!campaign_ || !role_ || !campaign_->request.is_leader() ||
-      reply.campaign_id() != campaign_->request.campaign_id())
+void TakeoverCandidate::receive_member_reply(const proto::TakeoverMemberReply& reply) {
+  const Term stream_term = state_.get_stream().stream_term();
+  if (!campaign_ || !role_ || reply.campaign_id() != campaign_->request.campaign_id() ||
+      reply.stream_term() < stream_term)
     return;
-  campaign_->max_primary_terms[source] = reply.max_primary_term();
-  finish_step(now);
+  if (reply.stream_term() > stream_term || reply.epoch() > get_latest_epoch() ||
+      (role_ == StreamRole::unverified && reply.epoch() == get_latest_epoch() &&
+       reply.verified_index() > state_.get_verified_index()))
+    is_log_outdated_ = true;
+  campaign_->ended_campaign_ids.insert(reply.ended_campaign_ids().begin(),
+                                       reply.ended_campaign_ids().end());
 }
 
 void TakeoverCandidate::finish_step(TimePoint now) {
-  if (!has_required_replies()) return;
+  if (get_missing_sites() != campaign_->skipped_sites) return;
   if (campaign_->request.step() == proto::TakeoverRequest::PRE_VOTE) return finish_pre_vote(now);
 
+  if (!campaign_->skipped_sites.empty() && !may_skip_witnesses()) return end_campaign(now);
   const auto replies = std::views::values(campaign_->replies);
   if (needs_witnessed_promises() &&
       !std::ranges::all_of(replies, &proto::TakeoverReply::is_witnessed))
@@ -336,23 +389,37 @@ void TakeoverCandidate::drop_outdated_replies() {
   for (const SiteId site : outdated_sites) campaign_->replies.erase(site);
 }
 
-// The node that was the last primary of `site` stays a voter, unless it loses its disk.
-bool TakeoverCandidate::has_lost_disks(SiteId site) const {
-  const Term witnessed_term = get_witnessed_term(site);
-  return std::ranges::all_of(
-      callbacks_.get_topology().get_site(site).get_connected_nodes(), [&](NodeId node) {
-        const auto found = campaign_->max_primary_terms.find({site, node});
-        return found != campaign_->max_primary_terms.end() && found->second < witnessed_term;
-      });
-}
-
-// A witness that has lost its disks answers only after its own takeover, which needs this site.
-// Only one region loses its disks, so this group has every entry that such a witness had.
-bool TakeoverCandidate::has_required_replies() const {
+SiteSet TakeoverCandidate::get_missing_sites() const {
   SiteSet missing_sites = get_witnesses();
   for (const SiteId site : std::views::keys(campaign_->replies)) missing_sites.erase(site);
-  return missing_sites.empty() || (missing_sites.size() == 1 && !needs_witnessed_promises() &&
-                                   has_lost_disks(missing_sites.get_min()));
+  return missing_sites;
+}
+
+// False if another node of `site` may have replaced the leader that has answered. This site would
+// have promised that node its epoch, unless both have the old disks of one region.
+bool TakeoverCandidate::is_current_witness(SiteId site) const {
+  const NodeId node = campaign_->answering_nodes.at(site);
+  const Term term = campaign_->replies.at(site).primary_term();
+  const proto::WitnessedSite& known = state_.get_site(site).summary;
+  return callbacks_.get_topology().are_in_different_regions(address_, {site, node}) &&
+         known.leader_term() <= term &&
+         std::ranges::none_of(known.promises(), [&](const proto::Promise& promise) {
+           return promise.epoch() > get_takeover_epoch(term) && promise.node() != node;
+         });
+}
+
+// Every takeover has the promises of all witnesses, so any current one reveals it. The others can
+// only show that this site's disks are old, which would be the failure of a second region. See
+// tests/model/epochs.pml.
+bool TakeoverCandidate::may_skip_witnesses() const {
+  return role_ && !is_log_outdated_ && callbacks_.get_cluster_version() >= ClusterVersion::v6 &&
+         !has_later_primary() && !has_later_promise([this](const proto::Promise& promise) {
+           return promise.node() != address_.node &&
+                  !campaign_->ended_campaign_ids.contains(promise.campaign_id());
+         }) &&
+         std::ranges::any_of(std::views::keys(campaign_->replies), [this](SiteId site) {
+           return !is_final(campaign_->replies.at(site)) && is_current_witness(site);
+         });
 }
 
 // A site that has stopped sending its log may have acknowledged commits that no witness has.
@@ -412,8 +479,21 @@ bool TakeoverCandidate::has_diverged_log() const {
          !has_entry({first->second, first->first});
 }
 
+// True if a witness that this epoch's campaign has skipped has entries which the epoch lacks.
+bool TakeoverCandidate::has_lost_skipped_entries() const {
+  const proto::LogStream& stream = state_.get_stream();
+  return stream.partial_campaign_id() != 0 &&
+         std::ranges::any_of(std::views::values(campaign_->replies), [&](const auto& reply) {
+           const raft::LogPosition position = to_position(reply.site().position());
+           return !is_final(reply) &&
+                  get_takeover_epoch(position.term) == stream.previous_epoch() &&
+                  position.index > stream.previous_epoch_index();
+         });
+}
+
 // It must predict take_over_log(), because each promise uses up an epoch and fences the primary.
 bool TakeoverCandidate::can_complete_log() const {
+  if (has_lost_skipped_entries()) return false;
   if (has_witnessed_entries()) return true;
   LogIndex index = raft_log_.get_log().get_last_position().index;
   const raft::LogPosition best = find_best_position();
@@ -431,26 +511,30 @@ bool TakeoverCandidate::can_complete_log() const {
   return index >= best.index;
 }
 
-// True if a reply has a promise of an epoch after this log's, to a node that `is_selected`.
-bool TakeoverCandidate::has_later_promise(absl::FunctionRef<bool(NodeId)> is_selected) const {
+// True if a reply has a promise of an epoch after this log's that `is_selected`.
+bool TakeoverCandidate::has_later_promise(
+    absl::FunctionRef<bool(const proto::Promise&)> is_selected) const {
   return std::ranges::any_of(std::views::values(campaign_->replies), [&](const auto& reply) {
     return std::ranges::any_of(reply.site().promises(), [&](const proto::Promise& promise) {
-      return promise.epoch() > state_.get_stream().epoch() && is_selected(promise.node());
+      return promise.epoch() > state_.get_stream().epoch() && is_selected(promise);
     });
+  });
+}
+
+bool TakeoverCandidate::has_later_primary() const {
+  return std::ranges::any_of(std::views::values(campaign_->replies), [this](const auto& reply) {
+    return get_takeover_epoch(reply.site().leader_term()) > state_.get_stream().epoch();
   });
 }
 
 // After a restart of the whole cluster no site can witness a promise. A group that only succeeds
 // itself needs none, because its earlier processes have ended.
 bool TakeoverCandidate::needs_witnessed_promises() const {
-  const auto has_later_primary = [this](const proto::TakeoverReply& reply) {
-    return get_takeover_epoch(reply.site().leader_term()) > state_.get_stream().epoch();
-  };
-  return !role_ || std::ranges::any_of(std::views::values(campaign_->replies), has_later_primary) ||
-         has_later_promise([this](NodeId node) {
-           return callbacks_.get_topology().are_in_different_regions(address_,
-                                                                     {address_.site, node});
-         });
+  if (!campaign_->skipped_sites.empty()) return false;  // It has no rival.
+  return !role_ || has_later_primary() || has_later_promise([this](const proto::Promise& promise) {
+    return callbacks_.get_topology().are_in_different_regions(address_,
+                                                              {address_.site, promise.node()});
+  });
 }
 
 void TakeoverCandidate::finish_pre_vote(TimePoint now) {
@@ -493,8 +577,15 @@ bool TakeoverCandidate::adopt_epoch() {
   if (term <= status.term || (status.role == raft::Role::leader) != role_.has_value()) return false;
   if (role_ ? !has_witnessed_entries() : !take_over_log(term)) return false;
   if (role_) raft_log_.skip_to_term(term);
-  adoption_ = {epoch, !role_, state_.get_verified_index(), raft_log_.get_status().restart_term,
-               has_later_promise([this](NodeId node) { return node != address_.node; })};
+  adoption_ = {
+      epoch,
+      !role_,
+      state_.get_verified_index(),
+      raft_log_.get_status().restart_term,
+      has_later_promise([this](const auto& promise) { return promise.node() != address_.node; }),
+      campaign_->skipped_sites.empty() ? 0 : campaign_->request.campaign_id()};
+  for (const SiteId site : campaign_->skipped_sites)
+    callbacks_.log_event(fmt::format("resuming without site {}, which does not answer", site));
   callbacks_.log_event(fmt::format("{} at term={}, with the witnessed entries up to index={}",
                                    role_ ? "the site resumes" : "taking the site over", term,
                                    find_best_position().index));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
@@ -10,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/random.h"
 #include "kv/topology.h"
 #include "proto/records.pb.h"
@@ -35,6 +37,7 @@ class TakeoverCandidate {
   struct Callbacks {
     std::function<const kv::Topology&()> get_topology;
     std::function<std::uint64_t()> get_origin;  // See LineageGuard::get_origin().
+    std::function<ClusterVersion()> get_cluster_version;
     std::function<void(NodeAddress destination, const proto::TakeoverRequest&)> send_request;
     std::function<void(std::string_view message)> log_event;
   };
@@ -63,11 +66,10 @@ class TakeoverCandidate {
   // should go to another region.
   bool is_site_unwitnessed(TimePoint now) const;
 
-  void receive_reply(SiteId source, proto::TakeoverReply reply, TimePoint now);
-  // Returns this node's answer to the `request` of another site's candidate, if that needs one.
-  std::optional<proto::TakeoverNodeReply> make_node_reply(
-      const proto::TakeoverRequest& request) const;
-  void receive_node_reply(NodeAddress source, const proto::TakeoverNodeReply& reply, TimePoint now);
+  void receive_reply(NodeAddress source, proto::TakeoverReply reply, TimePoint now);
+  // Returns this node's answer to the `request` of its own site's leader.
+  proto::TakeoverMemberReply make_member_reply(const proto::TakeoverRequest& request) const;
+  void receive_member_reply(const proto::TakeoverMemberReply& reply);
   void record_fence(Term term, TimePoint now);
   // Call it every 100 ms.
   void advance_time(TimePoint now);
@@ -77,8 +79,10 @@ class TakeoverCandidate {
     proto::TakeoverRequest request;
     TimePoint deadline;
     absl::btree_map<SiteId, proto::TakeoverReply> replies;
-    SiteId tail_source;                                    // For a FETCH, which is not repeated.
-    absl::btree_map<NodeAddress, Term> max_primary_terms;  // From proto::TakeoverNodeReply.
+    SiteId tail_source;  // For a FETCH, which is not repeated.
+    absl::btree_map<SiteId, NodeId> answering_nodes;
+    SiteSet skipped_sites;  // They did not answer the pre-vote, and are asked for no promise.
+    absl::btree_set<std::uint64_t> ended_campaign_ids;  // Of other nodes, which did not take over.
   };
   struct Adoption {
     std::uint64_t epoch = 0;
@@ -86,18 +90,22 @@ class TakeoverCandidate {
     LogIndex verified_index = 0;
     Term restart_term;       // The campaign proves nothing about the log of a later restart.
     bool has_rival = false;  // Another node may have taken over without any witness's knowledge.
+    std::uint64_t partial_campaign_id = 0;  // As in proto::LogStream.
   };
 
   bool continues_epoch(const raft::Status& status) const;
   bool should_campaign(const raft::Status& status, TimePoint now) const;
   SiteSet get_witnesses() const;
   void send_requests(const Campaign& campaign) const;
+  void send_member_requests() const;
   void end_campaign(TimePoint now);
   void finish_step(TimePoint now);
   Term get_witnessed_term(SiteId site) const;
   void drop_outdated_replies();
-  bool has_lost_disks(SiteId site) const;
-  bool has_required_replies() const;
+  SiteSet get_missing_sites() const;
+  std::uint64_t get_latest_epoch() const;
+  bool is_current_witness(SiteId site) const;
+  bool may_skip_witnesses() const;
   // Returns the last index of the fetched segments that continue this log, or `index`.
   LogIndex get_fetched_index(LogIndex index) const;
   SiteId choose_tail_source() const;
@@ -107,8 +115,10 @@ class TakeoverCandidate {
   bool has_witnessed_entries() const;
   LogIndex get_min_kept_index() const;
   bool has_diverged_log() const;
+  bool has_lost_skipped_entries() const;
   bool can_complete_log() const;
-  bool has_later_promise(absl::FunctionRef<bool(NodeId)> is_selected) const;
+  bool has_later_promise(absl::FunctionRef<bool(const proto::Promise&)> is_selected) const;
+  bool has_later_primary() const;
   bool needs_witnessed_promises() const;
   bool is_final(const proto::TakeoverReply& reply) const;
   void finish_pre_vote(TimePoint now);
@@ -126,8 +136,11 @@ class TakeoverCandidate {
   LogIndex stream_change_index_ = 0;  // Of the applied entry that last changed them.
   bool is_last_entry_unverified_ = false;
   std::optional<Term> approved_restart_term_;  // At approve_stream(), until the next leadership.
+  bool is_log_outdated_ = false;               // An answer to this leader has shown that.
   std::optional<StreamRole> role_;             // While it leads.
   std::optional<TimePoint> lease_time_;  // Of the last applied entry whose leader had a lease.
+  LogIndex durable_index_;
+  TimePoint disk_progress_time_;  // When that last changed, or no write was pending.
   TimePoint first_fence_time_;
   TimePoint last_fence_time_;
   TimePoint next_campaign_time_;

@@ -12,6 +12,9 @@ inline constexpr Duration region_lease_duration = 1500ms;
 inline constexpr Duration lease_expiry_wait = 2s;
 // A witness logs a segment without entries only this long after the previous one.
 inline constexpr Duration lease_renewal_interval = 400ms;
+// A leader that has committed nothing for this long, as with stalled disks, renews no region lease
+// and answers no candidate.
+inline constexpr Duration commit_stall_timeout = 4s;
 // A candidate then withdraws.
 inline constexpr Duration campaign_timeout = 4s;
 

@@ -55,6 +55,7 @@ Witness::Source& Witness::get_source(SiteId site) {
 bool Witness::is_fenced(SiteId site, Term term) const {
   const proto::WitnessedSite& known =
       sources_[site] ? sources_[site]->proposed : state_.get_site(site).summary;
+  if (sources_[site] && sources_[site]->unpromised_term == term) return true;
   return txn::get_takeover_epoch(term) < get_fence_epoch(known);
 }
 
@@ -62,6 +63,16 @@ void Witness::receive_message(SiteId source, proto::SiteMessage message, bool is
   if (message.required_index() == 0 && !sources_[source])
     return callbacks_.handle_message(source, std::move(message), is_new_leader);
   Source& site = get_source(source);
+  // Another node may take over with this witness's answer, which the sender has not seen.
+  const auto is_rival = [&](const proto::Promise& promise) {
+    return promise.node() != context_.failure_detector.get_leader(source);
+  };
+  if (const std::uint64_t id = message.segment().partial_campaign_id();
+      id != 0 && !has_promise_of(site.proposed, id) &&
+      std::ranges::any_of(site.proposed.promises(), is_rival)) {
+    site.unpromised_term = message.term();
+    return;
+  }
   if (message.term() < std::max<Term>(site.message_term, site.proposed.leader_term())) {
     // A site that no longer sends its log may have lost terms, by a restore of the whole cluster.
     if (message.required_index() != 0 || message.term() < site.message_term) return;
@@ -230,6 +241,7 @@ void Witness::log_promise(NodeAddress candidate, const proto::TakeoverRequest& r
   promise.set_campaign_id(request.campaign_id());
   promise.set_is_withdrawn(request.step() == proto::TakeoverRequest::WITHDRAWAL);
   apply_promise(promise, source.proposed);
+  source.unpromised_term = 0;
   if (!promise.is_withdrawn()) source.promise_time = context_.now;
   context_.log.append_record(std::move(record), nullptr);
 }

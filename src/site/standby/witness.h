@@ -52,6 +52,7 @@ class Witness {
   struct Source {
     proto::WitnessedSite proposed;  // With the records that are not applied yet.
     Term message_term;
+    Term unpromised_term;  // Its epoch began without this witness, which has promised another.
     bool has_new_leader = false;  // No message of `message_term` has been handled.
     std::deque<HeldMessage> held_messages;
     absl::btree_map<LogIndex, proto::LogSegment> early_segments;  // By previous index.

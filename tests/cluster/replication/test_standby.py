@@ -219,9 +219,6 @@ def test_cluster_restarts_although_one_region_has_lost_data(start_cluster, has_o
     cluster.wait_until_protected()
     insert_items(cluster, 2)
 
-    pids = [node["pid"] for node in cluster.get_nodes()]
-    for pid in pids:  # No standby campaigns between two of the kills below.
-        os.kill(pid, signal.SIGSTOP)
     for region in (1, 2, 3):
         cluster.run_command("kill", f"--region={region}")
     for directory in directories:

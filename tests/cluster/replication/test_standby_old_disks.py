@@ -62,7 +62,8 @@ def test_follower_that_keeps_running_beside_two_old_disks_loses_no_commit(start_
     assert cluster.poll_query(CREATE_ITEMS, timeout_s=60)
     voters = [node for node in cluster.get_nodes(1) if node["region"] == 1]
     copy_disks(voters)
-    assert cluster.poll_query("INSERT INTO items VALUES (1, 0) ON CONFLICT DO NOTHING", timeout_s=60)
+    assert cluster.poll_query("INSERT INTO items VALUES (1, 0) ON CONFLICT DO NOTHING",
+                              timeout_s=60)
     cluster.wait_until_protected()
     leader = cluster.wait_for_leader(1)["node"]
     follower = min({1, 2, 3} - {leader})
@@ -132,13 +133,14 @@ def test_commit_survives_a_rollback_to_between_its_intent_and_its_record(start_c
     """On a slow machine the snapshot has more or fewer entries, and the rows survive as well."""
     cluster = start_cluster(3, 1, rtt_ms="500:500", survival="standby")
     assert cluster.poll_query(CREATE_ITEMS, timeout_s=60)
-    assert cluster.poll_query("INSERT INTO items VALUES (1, 0), (2, 0), (3, 0) "
-                              "ON CONFLICT DO NOTHING", timeout_s=60)
     cluster.wait_until_protected()
     status = cluster.get_status()
     voter, = [node for node in status["nodes"] if node["site"] == node["region"] == 1]
     failed_nodes = status["nodes"] if restarts_cluster else [voter]
     connection = cluster.connect(1)
+    wait_until(lambda: try_statement(
+        connection, "INSERT INTO items VALUES (1, 0), (2, 0), (3, 0) ON CONFLICT DO NOTHING")
+        == SUCCESS)
     time.sleep(2 * ROUND_TRIP_SECONDS)
 
     # The intent is logged after 0.25 round trips. The pause ends once its receipt has arrived.

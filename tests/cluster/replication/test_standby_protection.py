@@ -3,12 +3,14 @@ import contextlib
 import re
 import signal
 import subprocess
+import time
 
 import pytest
 
 from fault_injection import inject_fault
 from local_cluster import EXECUTABLE, wait_until
 from region_cluster import RegionCluster, run_region_cluster
+from support import fetch_value
 
 LAYOUTS = {"standby": [[1, 2], [2, 3], [3, 1]], "voters": [[1, 2, 3], [2, 3, 1], [3, 1, 2]]}
 
@@ -86,3 +88,23 @@ def test_site_is_unprotected_while_its_only_two_witnesses_have_no_link():
         wait_for_problem(cluster, "site 2 has no other witness")
         cluster.processes["proxy"].send_signal(signal.SIGCONT)
         cluster.wait_until_protected()
+
+
+def test_stale_reads_of_a_mirror_outlast_the_stalled_disk_of_its_source():
+    with run_region_cluster([[1], [2]], "none") as cluster:
+        cluster.run_query("CREATE TABLE IF NOT EXISTS slots (site integer PRIMARY KEY, amount "
+                          "integer) WITH (site_column = 'site', mirrored = true)")
+        cluster.run_query("INSERT INTO slots VALUES (1, 7), (2, 0) ON CONFLICT DO NOTHING")
+        writer, reader = cluster.connect(2), cluster.connect(2)
+        wait_until(lambda: fetch_value(
+            reader, "SELECT count(*) FROM interlock_mirrors WHERE is_ready") == 2)
+        reader.execute("SET interlock.max_staleness = '5min'; SET statement_timeout = '10s'")
+        wait_until(lambda: fetch_value(reader, "SELECT max(amount) FROM slots") == 7)
+        time.sleep(1)
+        with stall_disks(cluster, [(1, 1)]):
+            # A node keeps 15 s of versions, unless it holds a timestamp.
+            end_time = time.monotonic() + 20
+            while time.monotonic() < end_time:
+                writer.execute("UPDATE slots SET amount = amount - 1 WHERE site = 2")
+                assert fetch_value(reader, "SELECT max(amount) FROM slots") == 7
+                time.sleep(0.2)
