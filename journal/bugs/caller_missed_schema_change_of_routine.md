@@ -12,6 +12,8 @@
 - No routine starts once its statement has changed an object that the plan's routines were bound to (`ScopeTracker::check_routine_objects()`). It gets 0A000, which no handler catches.
 - A `VOLATILE` routine reads a table of `pg_catalog` again after a schema change.
 
+The first version of that check also counted the names of a routine that became late afterwards, and so refused its second call.
+
 Making every routine of such a statement late was rejected. Each `EXECUTE` may change the schema, and a late `STABLE` function is refused beside a write, so common statements would have failed.
 
 **Cost.** Such a SQL function binds its statements at each call. A statement with a late routine compares its routines' objects after each schema change.

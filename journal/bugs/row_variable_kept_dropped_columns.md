@@ -10,6 +10,7 @@
 PostgreSQL, and using it as a whole gets 0A000. A first version followed the table's id through a rename; the comparison showed that PostgreSQL looks the name up again.
 
 Two more faults were in the same code. `r archive.fares` ignored the schema, and took the `fares` of the search path. In a late routine, `GET DIAGNOSTICS` and the output of `CALL` did not store a record's field.
+A variable also kept the earlier version of an enum that its routine had changed, which `CREATE TABLE AS` would have stored.
 
 **Cost.** Each statement of a late routine copies the fields of its row variables.
 

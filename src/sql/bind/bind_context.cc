@@ -233,7 +233,7 @@ std::string BindContext::resolve_name(NameKind kind, QualifiedName name) const {
     recorded_bindings->relations[get_binding_key(name, get_search_path())].current_name =
         stored_name;
   if (assumptions != nullptr)
-    shared->scopes.get_changes().routine_objects.emplace(kind, stored_name);
+    shared->scopes.get_changes().routine_objects.emplace_back(kind, stored_name);
   if (assumptions != nullptr && stored_bindings == nullptr) {
     ScopeChanges& changes = shared->scopes.get_changes();
     changes.effective_count = changes.changes.size();

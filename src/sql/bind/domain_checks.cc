@@ -26,6 +26,17 @@ std::shared_ptr<const UserType> find_domain(const Catalog& catalog, std::string_
   return domain != nullptr && restricts_values(*domain) ? domain : nullptr;
 }
 
+Type find_current_type(const Catalog& catalog, Type type) {
+  if (!type.is_user_defined()) return type;
+  for (const auto& [name, current] : catalog.get_types()) {
+    for (const Type candidate :
+         {current->column.type.id, get_array_type(current->column.type.id)}) {
+      if (candidate.get_oid() == type.get_oid()) return candidate;
+    }
+  }
+  return type;
+}
+
 std::shared_ptr<const UserType> find_column_domain(
     const BindContext& context, const std::vector<std::string_view>& relation_names,
     std::string_view column_name) {

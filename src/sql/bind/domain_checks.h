@@ -45,4 +45,7 @@ Expression make_checked_value(const UserType& domain, const Expression& value);
 // Likewise, but it evaluates `value` once.
 Expression make_checked_volatile_value(const UserType& domain, Expression value);
 
+// Returns `type`, or the version of that enum in `catalog`. Its values mean the same in both.
+Type find_current_type(const Catalog& catalog, Type type);
+
 }  // namespace interlock::sql

@@ -895,12 +895,14 @@ void bind_procedure(BindContext& context, const Signature& signature, LogicalNod
              (follows_scope ? std::ranges::count(changes, session_path_frame) : 0);
     };
     const std::size_t earlier_count = count_causes();
+    const std::size_t object_count = shared.scopes.get_changes().routine_objects.size();
     try {
       bind_program(nullptr);
       if (count_causes() == earlier_count) return;
     } catch (const Error&) {
       if (count_causes() == earlier_count) throw;
     }
+    shared.scopes.get_changes().routine_objects.resize(object_count);
     node.inputs.clear();
     call.statements.clear();
     context.common_tables.clear();

@@ -219,6 +219,7 @@ void ProcedureBuilder::restore_variables(std::list<Variable> variables, const Re
                                          Steps& steps) {
   scope.variables = std::move(variables);
   for (Variable& variable : scope.variables) {
+    variable.value.type = find_current_type(context_.catalog, variable.value.type);
     if (variable.record == nullptr) continue;
     variable.record = &records.declare_record(*variable.declaration, {});
     const auto stored = values.find(variable.value.index);
@@ -237,7 +238,7 @@ std::vector<Variable> ProcedureBuilder::restore_fields(const RecordValue& stored
   std::vector<Variable> fields = stored.layout->fields;
   for (std::size_t index = 0; index < fields.size(); ++index) {
     Expression& value = fields[index].value;
-    value = allocate_variable(value.type);
+    value = allocate_variable(find_current_type(context_.catalog, value.type));
     steps.push_back(make_assignment(value, make_constant(stored.fields[index], value.type)));
   }
   return fields;

@@ -188,10 +188,13 @@ void bind_sql_body(BindContext& context, const PgQuery__CreateFunctionStmt& node
   ColumnIds& result_columns = call.get_if<logical::Call>()->result_columns;
   std::size_t result_count = signature.results.size() + (signature.has_row_flag() ? 1 : 0);
   const std::size_t earlier_change_count = context.shared->schema_change_count;
+  auto& routine_objects = context.shared->scopes.get_changes().routine_objects;
+  const std::size_t earlier_object_count = routine_objects.size();
   const bool may_be_late = signature.is_volatile && signature.source_text != nullptr &&
                            context.path_frame == session_path_frame;
   for (const Node* source : body) {
     if (may_be_late && context.shared->schema_change_count != earlier_change_count) {
+      routine_objects.resize(earlier_object_count);
       call.inputs.clear();
       call.get_if<logical::Call>()->statements.clear();
       return bind_late_sql_body(context, signature, storage, convert_last_statement, call);
@@ -352,8 +355,8 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
                              const Signature* trigger) {
   context.budget.count_definition(routine->definition);
   context.require_definition(make_routine_key(routine->name), encode_routine(*routine));
-  context.shared->scopes.get_changes().routine_objects.emplace(NameKind::routine,
-                                                               get_shared_name(routine->name));
+  context.shared->scopes.get_changes().routine_objects.emplace_back(NameKind::routine,
+                                                                    get_shared_name(routine->name));
   if (context.recorded_bindings != nullptr)
     context.recorded_bindings->routines.insert(routine->name);
   const NameBindings header_bindings =

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -55,7 +54,7 @@ struct ScopeChanges {
   std::size_t effective_count = 0;  // No statement of a routine was bound after the others.
   ObservedScopes observed;          // They replace predictions.
   // The stored names of the plan's routines, and of what their bound statements use.
-  std::set<std::pair<NameKind, std::string>> routine_objects;
+  std::vector<std::pair<NameKind, std::string>> routine_objects;
 };
 
 // Returns what "$user" stands for. `definer_role` is set within a SECURITY DEFINER routine.

@@ -76,7 +76,8 @@ Value ScopeTracker::apply_change(const SessionFunction& function, Row arguments)
 }
 
 void ScopeTracker::check_routine_objects() {
-  if (session_.catalog == checked_catalog_) return;
+  // Another session's change makes the plan stale instead.
+  if (execution_.utility_statement_count == 0 || session_.catalog == checked_catalog_) return;
   for (const auto& [kind, stored_name] : plan_->routine_objects) {
     if (compare_object(kind, stored_name, *checked_catalog_, *session_.catalog) == NameChange::none)
       continue;

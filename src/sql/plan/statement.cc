@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "sql/bind/column_origins.h"
+#include "sql/bind/domain_checks.h"
 #include "sql/bind/query_binder.h"
 #include "sql/bind/query_parameters.h"
 #include "sql/bind/statement_binder.h"
@@ -138,15 +139,7 @@ std::shared_ptr<const Statement> prepare_in_scopes(const ParsedStatement& parsed
     return prepare_lock_statement(context, *parsed.node->lock_stmt);
   context.parameter_types.assign(declared_types.begin(), declared_types.end());
   // A prepared statement keeps its parameter types, but an enum may have gained labels.
-  for (Type& type : context.parameter_types) {
-    if (!type.is_user_defined()) continue;
-    for (const auto& [name, current] : environment.catalog->get_types()) {
-      for (const Type candidate :
-           {current->column.type.id, get_array_type(current->column.type.id)}) {
-        if (candidate.get_oid() == type.get_oid()) type = candidate;
-      }
-    }
-  }
+  for (Type& type : context.parameter_types) type = find_current_type(context.catalog, type);
   if (environment.query_parameters) {
     environment.query_parameters->declare_in(context);
   } else {

@@ -175,3 +175,22 @@ CREATE FUNCTION count_wagons() RETURNS bigint LANGUAGE plpgsql
 CREATE FUNCTION create_wagon(id integer) RETURNS void LANGUAGE plpgsql
   AS $$ BEGIN EXECUTE format('CREATE TABLE wagon_%s ()', id); END $$;
 SELECT n, count_wagons(), create_wagon(n), get_rate() FROM generate_series(1, 3) n;
+-- A late routine can replace what it uses in each of several calls.
+CREATE FUNCTION replace_scratch(id integer) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+  DROP TABLE IF EXISTS scratch; CREATE TEMP TABLE scratch AS SELECT id; END $$;
+CREATE FUNCTION read_scratch(n integer) RETURNS integer LANGUAGE plpgsql AS $$ BEGIN
+  PERFORM replace_scratch(n); RETURN (SELECT id FROM scratch); END $$;
+SELECT read_scratch(n) FROM generate_series(1, 3) n;
+CREATE FUNCTION swap_rate(n integer) RETURNS integer LANGUAGE sql
+  AS 'SELECT get_rate(); SELECT replace_rate(n); SELECT get_rate()';
+SELECT swap_rate(n) FROM generate_series(1, 3) n;
+-- A variable has the labels that its routine has added to its enum.
+CREATE TYPE state AS ENUM ('held');
+CREATE TABLE orders AS SELECT 'held'::state;
+DO $$ DECLARE whole_row orders; initial state := 'held'; BEGIN
+  SELECT * INTO whole_row FROM orders;
+  ALTER TYPE state ADD VALUE 'open';
+  CREATE TABLE states AS SELECT initial, whole_row.state;
+  INSERT INTO orders SELECT whole_row.*; END $$;
+INSERT INTO states VALUES ('open', 'open');
+TABLE states;
