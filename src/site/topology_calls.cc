@@ -60,10 +60,14 @@ std::optional<SiteSet> refuse_lost_sites(const SiteCallHandler& handler,
                                          const proto::SiteCall& call) {
   handler.topology.read_row();
   const std::optional<kv::Topology>& applied = handler.topology.get_applied();
+  // An orphaned transaction can block the recovery that brings the applied topology up to date.
+  const std::uint64_t own_epoch = handler.context.is_recovering()
+                                      ? handler.topology.get_known()->epoch
+                                      : (applied ? applied->epoch : 0);
   std::uint64_t epoch = 0;
   std::uint32_t site = 0;
   if (call.arguments_size() < 2 || !absl::SimpleAtoi(call.arguments(0), &epoch) ||
-      !absl::SimpleAtoi(call.arguments(1), &site) || (applied ? applied->epoch : 0) < epoch)
+      !absl::SimpleAtoi(call.arguments(1), &site) || own_epoch < epoch)
     return std::nullopt;
   if (site == 0) return SiteSet();
   return fence_lost_site(handler, site) ? std::optional(SiteSet{site}) : std::nullopt;

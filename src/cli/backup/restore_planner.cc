@@ -49,7 +49,7 @@ RestorePlanner::RestorePlanner(const node::ClusterConfig& config, const ClusterE
       sources_(std::move(sources)),
       lost_sites_(std::move(lost_sites)),
       sites_(config.topology.get_data_sites()),
-      histories_(sites_.get_max()) {
+      histories_(config.topology.sites.size()) {
   for (const SiteId site : lost_sites_) {
     const kv::SiteState state = config.topology.get_site(site).state;
     if (state == kv::SiteState::active || state == kv::SiteState::draining) continue;
@@ -216,7 +216,8 @@ void RestorePlanner::find_known_commits() {
     if (!is_committed) aborted_ids.insert(id);
     commits[id] = std::max<LogicalTime>(commits[id], record.timestamp());
   };
-  run_at_sites(sites_, [&](SiteId site, const std::stop_token&) {
+  // The archive may have the log of a retired site too.
+  run_at_sites(SiteSet::from_count(histories_.size()), [&](SiteId site, const std::stop_token&) {
     logs_->visit_entries(site, [&](const LoggedEntry& entry) {
       if (entry.is_lost ||
           entry.position.index() >

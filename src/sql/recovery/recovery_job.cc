@@ -20,6 +20,8 @@
 #include "sql/recovery/missing_jobs.h"
 #include "sql/recovery/phases.h"
 #include "sql/recovery/recovery_start.h"
+#include "sql/topology/lost_site.h"
+#include "sql/topology/topology_step.h"
 
 namespace interlock::sql {
 namespace {
@@ -64,6 +66,16 @@ bool depends_on_sites(const Progress& progress, SiteSet sites) {
          std::ranges::any_of(progress.recovering_sites(),
                              [&](const auto& site) { return sites.contains(site.site()); }) ||
          sites.contains(progress.cursor().site());
+}
+
+// A site may have lost the decisions of a site that has retired since. If some site lacks the
+// topology, that site's recovery or the job of the topology's change repeats this.
+Task<> resolve_transactions_of_retired_sites(LeaderJobContext& context) {
+  const SiteCaller call_site = make_site_caller(context);
+  Task<proto::Topology> read = read_known_topology(call_site, context.get_home_site());
+  const kv::Topology topology = kv::decode_topology(co_await read);
+  Task<bool> resolution = resolve_orphaned_transactions(call_site, topology);
+  co_await resolution;
 }
 
 class RecoveryJob final : public Job {
@@ -153,6 +165,8 @@ class RecoveryJob final : public Job {
       topology_ = co_await read_newest_topology(context_);
       const SiteSet sites =
           context_.get_site_map(topology_.catalog).get_catalog_sites() - topology_.lost_sites;
+      // Otherwise the removal of the lost site does it.
+      if (topology_.lost_sites.empty()) co_await resolve_transactions_of_retired_sites(context_);
       const std::map<SiteId, SiteRecoveryRows> rows =
           co_await read_all_recovery_rows(context_, sites);
       const Progress progress = decode_recovery_progress(steps);
