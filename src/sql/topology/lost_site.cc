@@ -118,10 +118,8 @@ Task<bool> has_lost_leases_row(JobContext& context) {
 Task<bool> end_lost_leases(SiteStep& step, Duration time_since_loss) {
   SiteSet successors;
   for (const SiteId site :
-       step.get_topology().get_sites(kv::SiteState::retired, kv::SiteState::retired)) {
-    if (step.get_topology().get_site(site).is_lost())
-      successors.insert(step.get_sites().get_serving_site(site));
-  }
+       step.get_topology().get_sites(kv::SiteState::retired, kv::SiteState::retired))
+    successors.insert(step.get_sites().get_serving_site(site));
   const std::string key = make_lock_service_key();
   Task<std::vector<std::vector<KeyValue>>> scan =
       step.get_context().scan_each_site(successors, kv::KeyRange{key, key + '\0'});

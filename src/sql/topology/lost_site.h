@@ -18,8 +18,9 @@ Task<> discard_site_rows(SiteStep& step, SiteId site);
 // True if the home site grants no advisory lock until end_lost_leases().
 Task<bool> has_lost_leases_row(JobContext& context);
 
-// Lets the successors of lost sites grant advisory locks again, once no lease of those sites can be
-// in use. Returns false until then. `time_since_loss` is a lower bound, for the last loss.
+// Lets the successors of retired sites grant advisory locks again, once no lease that those sites
+// have lost can be in use. Returns false until then. `time_since_loss` is a lower bound, for the
+// last loss.
 Task<bool> end_lost_leases(SiteStep& step, Duration time_since_loss);
 
 }  // namespace interlock::sql

@@ -115,6 +115,10 @@ Task<bool> copy_replicated_rows(SiteStep& step, SiteId site) {
   const kv::KeyRange history = get_catalog_history_range();
   RangeCopy copy{history.begin, history, source, site, nullptr, "the catalog's history"};
   if (co_await copy_range_page(step, copy)) co_return true;
+  // A site without a counter keeps the last setval() for the recovery of the site that has it.
+  const kv::KeyRange counters{get_sequence_range(0).begin, get_sequence_range(UINT64_MAX).end};
+  copy = {counters.begin, counters, source, site, nullptr, "the sequences' counters"};
+  if (co_await copy_range_page(step, copy)) co_return true;
   for (const auto& table : step.get_catalog().list_cluster_tables()) {
     // Each site backfills from its own rows, so only a finished index is complete at the source.
     if (!table->is_replicated || table->is_internal()) continue;

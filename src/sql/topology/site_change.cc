@@ -123,16 +123,28 @@ Task<> activate_site(SiteStep& step, SiteId site) {
   co_await step.commit_topology(next);
 }
 
+// True if `site` refuses a lock that no session can name, because it may have lost a holder.
+Task<bool> has_unknown_lock_holder(SiteStep& step, SiteId site) {
+  AdvisoryLockRequest request{.key = make_lock_service_key() + " (probe)"};
+  SiteOperations operations;
+  operations.push_back({site, make_advisory_lock_operation(request)});
+  request.action = AdvisoryLockRequest::Action::release;
+  operations.push_back({site, make_advisory_lock_operation(request)});
+  const OperationResults results = co_await step.run_operations(std::move(operations));
+  co_return !decode_advisory_lock_result(results.front()).is_held;
+}
+
 // Every request for an advisory lock reads the row that this replaces, so none runs at `site`
 // between the scan and the commit, or afterwards.
 Task<> move_advisory_locks(SiteStep& step, SiteId site) {
+  std::vector<KeyValue> rows;
+  if (co_await has_unknown_lock_holder(step, site))
+    rows.push_back({make_lock_service_key(), std::string(lost_leases_row)});
   SiteOperations operations;
-  operations.push_back({site, make_get_operation(make_lock_service_key())});
   operations.push_back(
       {site, make_put_operation({{make_lock_service_key(), std::string(moved_locks_row)}})});
   operations.push_back({site, make_scan_operation(get_advisory_lock_range())});
   const OperationResults results = co_await step.run_operations(std::move(operations));
-  std::vector<KeyValue> rows = decode_scanned_rows(results.front());
   for (const auto& [key, row] : decode_scanned_rows(results.back())) {
     if (!is_table_lease_key(key) && key != make_lock_service_key())
       rows.push_back({key, restart_leases(row)});
@@ -196,11 +208,13 @@ Task<> SiteChange::advance_change(SiteStep& step) {
   }
   if (!is_copy_running && step.get_progress().scope != scope_) {
     // A partitioned statement would miss a moved row, or change it twice. None starts meanwhile.
+    // The check of foreign keys would miss one too.
     const bool may_move_rows = changing.state == kv::SiteState::draining &&
                                changing.removal_mode == kv::RemovalMode::move_rows;
     const auto is_awaited = [may_move_rows](JobKind kind) {
       return kind == JobKind::forced_recovery || kind == JobKind::global_key_rebuild ||
-             (may_move_rows && kind == JobKind::partitioned_write);
+             (may_move_rows &&
+              (kind == JobKind::partitioned_write || kind == JobKind::foreign_key_check));
     };
     std::string wait =
         co_await find_awaited_job(step, step.get_sites().get_catalog_sites(), is_awaited);

@@ -29,8 +29,11 @@ def read_saved_ids(cluster, table):
 
 
 def wait_for_jobs(cluster):
-    wait_until(lambda: cluster.poll_query("SELECT count(*) FROM interlock_jobs WHERE end_time IS "
-                                          "NULL", timeout_s=60).fetchone() == (0,), 120)
+    """After a restored site has retired, the topology's job lasts as long as a lock's lease."""
+    wait_until(lambda: not cluster.poll_query(
+        "SELECT FROM interlock_topology WHERE site_state NOT IN ('active', 'retired') UNION ALL "
+        "SELECT FROM interlock_jobs WHERE end_time IS NULL AND "
+        "description !~ '^(remove site|finish the last change)'", timeout_s=60).rowcount, 120)
 
 
 @pytest.mark.parametrize("lost_sites, wagon_ids, depot_ids",
