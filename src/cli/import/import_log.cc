@@ -148,6 +148,32 @@ bool ImportLog::record_chunk(SqlConnection& connection, const Chunk& chunk) cons
   return std::ranges::count(keys, std::vector{table_key_}) != 0;
 }
 
+void ImportLog::check_site_losses(SqlConnection& connection, bool is_resumed) const {
+  const SqlConnection::Rows losses =
+      query_if_permitted(connection,
+                         "SELECT recovery_number FROM interlock_recovery_report "
+                         "WHERE kind = 'lost_log' ORDER BY 1 DESC LIMIT 1",
+                         {});
+  if (losses.empty()) return;
+  const std::string key = fmt::format("recovery {} before {}", losses[0][0], table_key_);
+  const std::string record =
+      fmt::format("INSERT INTO {} VALUES ('{}', {}, 0, 0, 0, 0) ON CONFLICT DO NOTHING",
+                  quoted_log_name_, key, sql::quote_literal(file_path_));
+  if (!is_resumed) {
+    connection.execute(record);
+    return;
+  }
+  const std::string search =
+      fmt::format("SELECT 1 FROM {} WHERE table_name = $1 AND file_path = $2", quoted_log_name_);
+  if (!connection.execute(search, std::array{key, file_path_}).empty()) return;
+  throw_error(error_code::object_not_in_prerequisite_state,
+              "a site has lost commits since an earlier run imported this file "
+              "(recovery_number={}), so {} may not match the table; delete the file's rows from "
+              "the table and pass --restart, or, if none of that run's commits was lost, first "
+              "run: {}",
+              losses[0][0], quoted_log_name_, record);
+}
+
 void ImportLog::record_run(SqlConnection& connection) {
   std::random_device device;
   run_key_ = fmt::format("run {:08x}{:08x}{:08x}", device(), device(), device());

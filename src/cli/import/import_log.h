@@ -24,6 +24,11 @@ class ImportLog {
   void clear_if_table_is_empty(SqlConnection& connection,
                                const std::string& quoted_table_name) const;
 
+  // A site that loses its log can lose a chunk's rows without its record, or the reverse. Without
+  // `is_resumed`, this records the last such loss. With it, this throws Error after a later one.
+  // It does nothing if the user may not read interlock_recovery_report.
+  void check_site_losses(SqlConnection& connection, bool is_resumed) const;
+
   // Commits a row with a random id, which only connections to the same cluster can find.
   void record_run(SqlConnection& connection);
   // Throws Error if record_run() was called, and `connection` does not find that row.

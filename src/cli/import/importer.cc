@@ -89,6 +89,7 @@ std::vector<Chunk> read_imported_chunks(SqlConnection& connection, const ImportS
   source.log.clear_if_table_is_empty(connection, source.quoted_table_name);
   if (is_restarted) source.log.clear_file(connection);
   std::vector<Chunk> chunks = source.log.read_chunks(connection);
+  source.log.check_site_losses(connection, /*is_resumed=*/!chunks.empty());
   if (!chunks.empty()) return chunks;
   // Release 0.3.0 gave a rewritten table a new relfilenode, so only the operator knows whether its
   // chunks of an unknown table are in the target, or were truncated or dropped.
