@@ -18,10 +18,9 @@
 #include "sql/jobs/job_store.h"
 #include "sql/recovery/foreign_key_check.h"
 #include "sql/recovery/missing_jobs.h"
+#include "sql/recovery/orphaned_transactions.h"
 #include "sql/recovery/phases.h"
 #include "sql/recovery/recovery_start.h"
-#include "sql/topology/lost_site.h"
-#include "sql/topology/topology_step.h"
 
 namespace interlock::sql {
 namespace {

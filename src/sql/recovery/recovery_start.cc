@@ -16,7 +16,7 @@
 #include "proto/lineage.pb.h"
 #include "sql/catalog/recovery_keys.h"
 #include "sql/execute/raw_operations.h"
-#include "sql/topology/topology_step.h"
+#include "sql/recovery/known_topology.h"
 
 namespace interlock::sql {
 namespace {

@@ -1,15 +1,10 @@
 #pragma once
 
+#include "sql/recovery/orphaned_transactions.h"
 #include "sql/topology/site_step.h"
 
 // The work for a site whose messages are refused. The tasks throw Error.
 namespace interlock::sql {
-
-// Decides the prepared transactions that such sites have coordinated. One commits if any remaining
-// site has committed it. Returns false while a site has not applied `topology`. The sites start to
-// refuse `fenced_site`, if given, although `topology` still has it.
-Task<bool> resolve_orphaned_transactions(SiteCaller call_site, const kv::Topology& topology,
-                                         SiteId fenced_site = {});
 
 // Makes `step`, which retires the lost `site`, also repair what depended on its rows: its tables
 // become empty ones of its successor, and jobs rebuild the global keys and check the foreign keys.

@@ -1,6 +1,5 @@
 #include "sql/topology/topology_step.h"
 
-#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <utility>
@@ -14,13 +13,6 @@
 namespace interlock::sql {
 namespace {
 
-proto::SiteCall make_site_call(SiteId site, std::string_view name) {
-  proto::SiteCall call;
-  call.set_site(site);
-  call.set_name(std::string(name));
-  return call;
-}
-
 // A backup's manifest may lack sites that its catalog has as retired. A step must keep them,
 // because their successors serve their entries of global keys.
 void append_retired_sites(kv::Topology& topology, const kv::Topology& stored) {
@@ -30,23 +22,6 @@ void append_retired_sites(kv::Topology& topology, const kv::Topology& stored) {
 }
 
 }  // namespace
-
-SiteCaller make_site_caller(LeaderJobContext& context) {
-  return [&context](proto::SiteCall call) { return context.call_site(std::move(call)); };
-}
-
-Task<proto::Topology> read_known_topology(SiteCaller call_site, SiteId site) {
-  Task<proto::TextTable> call = call_site(make_site_call(site, kv::site_call::read_topology));
-  const proto::TextTable answer = co_await call;
-  std::string bytes;
-  absl::Base64Unescape(answer.rows(0).values(0), &bytes);
-  co_return kv::parse_topology(bytes);
-}
-
-std::optional<std::uint64_t> find_own_epoch(const proto::Topology& stored,
-                                            const proto::Topology& known) {
-  return stored.origin() == known.origin() ? std::optional(stored.epoch()) : std::nullopt;
-}
 
 Task<CurrentTopology> read_topology(JobContext& context, SiteCaller call_site, TopologyRead mode) {
   const SiteId home_site = context.get_home_site();
@@ -76,12 +51,6 @@ Task<CurrentTopology> read_topology(JobContext& context, SiteCaller call_site, T
     }
   }
   co_return current;
-}
-
-// A canceled addition does not need its site, which may never have started.
-SiteSet list_step_sites(const kv::Topology& current, const kv::Topology& next) {
-  return (SiteMap(current).get_catalog_sites() | SiteMap(next).get_catalog_sites()) &
-         next.get_sites();
 }
 
 void put_topology(CatalogChange& change, const kv::Topology& topology, std::uint64_t origin) {

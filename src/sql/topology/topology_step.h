@@ -1,29 +1,16 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
-#include <optional>
 #include <string>
 
 #include "kv/topology.h"
 #include "sql/jobs/job_context.h"
+#include "sql/recovery/known_topology.h"
 
 // One step of a change of the topology is one transaction on the catalog. It locks no table, and
 // commits only if every site still has the catalog that it was derived from. So concurrent drivers
 // and cancellations are safe. The tasks throw Error.
 namespace interlock::sql {
-
-using SiteCaller = std::function<Task<proto::TextTable>(proto::SiteCall)>;
-
-SiteCaller make_site_caller(LeaderJobContext& context);
-
-// Returns the newest topology that the leader of `site` knows, which may be that of the cluster
-// file.
-Task<proto::Topology> read_known_topology(SiteCaller call_site, SiteId site);
-// Returns the epoch of the catalog row `stored`, or nullopt if the row is from the source of a
-// restored backup, whose epochs are unrelated to those of `known`.
-std::optional<std::uint64_t> find_own_epoch(const proto::Topology& stored,
-                                            const proto::Topology& known);
 
 struct CurrentTopology {
   kv::Topology topology;
@@ -40,8 +27,6 @@ enum class TopologyRead : std::uint8_t { locked, unlocked };
 
 Task<CurrentTopology> read_topology(JobContext& context, SiteCaller call_site, TopologyRead mode);
 
-// Returns the sites that a step from `current` to `next` writes.
-SiteSet list_step_sites(const kv::Topology& current, const kv::Topology& next);
 void put_topology(CatalogChange& change, const kv::Topology& topology, std::uint64_t origin);
 
 // Returns the operations that store `next` at those sites. They fail with stale_catalog if the
