@@ -82,9 +82,9 @@ def test_job_ends_once_its_user_may_not_take_its_role(start_cluster, statement, 
     client = cluster.connect(user="app", password="secret")
     client.execute(f"{role_statement}; SET interlock.dml_mode = 'partitioned';"
                    f"SET interlock.job_step_rows = {1 if 'UPDATE' in statement else 20}")
+    reader = cluster.connect()  # Its lock delays a switch.
     job = start_call(try_statement, client, statement)
     wait_until(lambda: cluster.execute("SELECT 1 FROM interlock_jobs WHERE state = 'running'"))
-    reader = cluster.connect()  # Its lock delays a switch.
     reader.execute("BEGIN READ ONLY DEFERRABLE; LOCK items IN ACCESS SHARE MODE")
     cluster.execute(revocation)
     reader.execute("COMMIT")

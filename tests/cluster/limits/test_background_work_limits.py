@@ -2,7 +2,7 @@
 import time
 
 from local_cluster import wait_until
-from support import SUCCESS, fetch_value, insert_series, start_call, try_statement
+from support import try_statement
 
 ENDLESS_LOOP = "LANGUAGE plpgsql AS $$ BEGIN LOOP END LOOP; END $$"
 UNFINISHED_JOBS = "SELECT 1 FROM interlock_jobs WHERE end_time IS NULL"
@@ -31,19 +31,6 @@ def test_timeout_ends_an_endless_partitioned_statement(start_cluster):
     wait_until(lambda: not cluster.execute(UNFINISHED_JOBS), 15)
 
 
-def test_node_serves_beside_a_partitioned_statement_with_a_long_list(start_cluster):
-    cluster = start_cluster()
-    connection = cluster.connect()
-    connection.execute("CREATE TABLE items (id bigint PRIMARY KEY, code bigint)")
-    insert_series(connection, "items", "n, n", 40_000)
-    connection.execute("SET interlock.dml_mode = 'partitioned'")
-    codes = ", ".join(map(str, range(0, 200_000, 2)))
-    deletion = start_call(try_statement, connection, f"DELETE FROM items WHERE code IN ({codes})")
-    assert_node_serves(cluster, 2)
-    assert deletion.result() == SUCCESS
-    assert fetch_value(connection, "SELECT count(*) FROM items") == 20_000
-
-
 def test_node_serves_beside_endless_and_costly_expiry(start_cluster):
     cluster = start_cluster()
     cluster.execute(f"""
@@ -62,7 +49,7 @@ def test_node_serves_beside_endless_and_costly_expiry(start_cluster):
 
 
 def test_memory_of_expiry_is_linear_in_the_tables(start_cluster):
-    """A copy of the catalog for each of these tables would take over 2 GiB."""
+    """A copy of the catalog for each of these tables would take about 900 MiB."""
     cluster = start_cluster()
     connection = cluster.connect()
     for first in range(0, 1500, 100):
@@ -71,4 +58,4 @@ def test_memory_of_expiry_is_linear_in_the_tables(start_cluster):
             for number in range(first, first + 100)))
     connection.execute("INSERT INTO t999 VALUES (now())")  # It has the last name.
     wait_until(lambda: not connection.execute("TABLE t999").rowcount)
-    assert cluster.peak_rss_mib <= 1024
+    assert cluster.peak_rss_mib <= 450

@@ -322,10 +322,10 @@ def test_each_row_has_its_own_clock_time(start_cluster, step_row_count, job_coun
 
 @pytest.mark.parametrize("key", ["(site, code)", "(code)"])
 def test_no_row_is_skipped_for_a_key_that_may_never_exist(start_cluster, key):
-    cluster, connection = create_tickets(start_cluster, 600)
+    cluster, connection = create_tickets(start_cluster, 600, rtt_ms="20")
+    reader, writer = cluster.connect(), cluster.connect()
     change, _ = start_slow_change(
         cluster, connection, f"ALTER TABLE tickets ADD UNIQUE {key}, ADD CHECK (code > 0)")
-    reader, writer = cluster.connect(), cluster.connect()
     reader.execute("BEGIN READ ONLY DEFERRABLE; LOCK tickets IN ACCESS SHARE MODE")
     insertion = "INSERT INTO tickets (site, id, code) VALUES (1, {}, 7) ON CONFLICT DO NOTHING"
     assert writer.execute(insertion.format(-1)).rowcount == 1
