@@ -11,15 +11,15 @@ Both were wrong half of the time: two crashed processes with intact disks kept t
 |---|---|---|
 | Where | The boot id and mount id | They show that no volume was exchanged, but not `rsync` or a file system's own rollback |
 | | A mapped file | It needs two slots against a kill during the copy. One `pwrite()` of under a page is atomic against signals, and happens only when a sync has completed |
-| Its name | The node's address, or the directory's path | A restore into the same place would look like a rollback. A volume that ran elsewhere and came back would resume with a stale table of incarnations |
-| | A random id in the data directory, drawn again whenever its file is missing (chosen) | Both cases find no record. It costs no sync at an ordinary start |
+| Its name | A random id in the data directory, drawn again whenever its file is missing | Built first, and broken within 15 minutes: the name was inside the volume, so an older snapshot evaded the record, and a replaced disk found its own ([RST-5, RST-6](bugs/position_record_first_review.md)) |
+| | The node's address, with that id in the record (chosen) | Any disk of the node is compared, but only the one that the record names can resume. `bootstrap` and `restore` delete the file |
 | A proven disk | A new incarnation that names its predecessor | A second crash before the admission needs a list of predecessors |
 | | The same incarnation, with a count of starts (chosen) | No quorum rule changes. The count tells a leader that received entries may be gone; an earlier leader would resend nothing, so it needs cluster version 6 |
 | A proven old disk | Treat it as a copy | Copies elect a leader, and are then kept apart from the current disks. Other sites would accept commits lost while they were down. One site alone has no check |
 | | Treat it as empty | It would block a site whose third node has every entry |
 | | Treat it as empty only for a log that ends before the recorded entry (chosen) | No leader exists, so nothing diverges, and the current disks can return in any order |
 | A proven site | Any voter has a record | That voter may have been down for a week |
-| | Half of the voters have one (chosen) | They intersect every majority. Two reboots of three machines during a partition then wait too |
+| | Half of the voters have one (chosen) | They intersect every majority. Two reboots of three machines during a partition then wait too, unless a majority has kept running or resumed throughout |
 
 Survival `standby` keeps no record. Its witnesses compare every restarted log anyway, and a region of old disks must still elect a leader that can answer them.
 
@@ -40,9 +40,9 @@ So a stopping node chooses. If a majority without it answers, it keeps the posit
 | Case | 0.4.0 | Now |
 |---|---|---|
 | Most machines of a site reboot while no other site answers | Serves after 2.5 s | Waits for a site or an operator |
-| The same after a bootstrap, a restore, or the first start of this release | Serves after 2.5 s | Waits likewise |
+| The same after a bootstrap, a restore, or an upgrade that stops the whole site | Serves after 2.5 s | Waits likewise |
 | The only site of a cluster reboots | Serves at once | Serves after 2.5 s |
-| A machine reboots after a graceful stop, and the follower that was no witness crashes meanwhile | Resumes | Waits for the third node |
+| A machine reboots after a graceful stop, and the follower that was no witness crashes meanwhile (RST-2) | Resumes | Waits for the third node |
 | An operator puts cold copies back, without a reboot | Serves, if all sites are copies | Needs `--force-recovery` |
 | Each sync of the log | | One more `pwrite()` to shared memory. Its effect on the rate of bookings was not measured |
 

@@ -42,11 +42,15 @@ def get_endpoint(node: dict[str, Any]) -> str:
     return f"{node['host']}:{node['sql_port']}"
 
 
+def get_position_path(data_directory: Path | str) -> Path:
+    fields = (Path(data_directory) / "identity").read_text().split()[1:]
+    return Path("/dev/shm", "-".join(["interlock", *(field.split("=")[1] for field in fields)]))
+
+
 def erase_position_record(data_directory: Path | str) -> None:
     """Leaves a stopped node as a reboot of its machine would."""
     with contextlib.suppress(FileNotFoundError):
-        position_id = (Path(data_directory) / "position_id").read_text().strip()
-        Path(f"/dev/shm/interlock-{position_id}").unlink()
+        get_position_path(data_directory).unlink()
 
 
 def compute_port_count(site_count: int, nodes_per_site: int, survival: str | None = None) -> int:

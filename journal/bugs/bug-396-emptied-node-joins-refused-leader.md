@@ -10,7 +10,7 @@ The site did not serve, and the log named the emptied node as one that "has run 
 **Failed attempt.** With `receive_verdict()` ignoring refusals while the node is empty, the tester's case passed in its one run. A variant with shorter waits failed 20 of 20 runs; in one that was traced,
 the node had copied the old log, and so was rightly kept apart. The change was dropped. An empty node would have to refuse a diverged leader while it hears a current disk.
 
-**Fix.** An empty node drops the messages of a leader that has diverged or is refused for old disks, unless its recovery is forced. It still votes. A site of two voters is exempt, because its leader could commit nothing.
+**Fix.** An empty node drops the messages of a leader that reports that it may not serve. It still votes, and still helps a new leader to commit its first entry.
 
 **Cost.** Such a node is refilled only once its site has been accepted.
 

@@ -195,7 +195,8 @@ storage::NodeIdentity make_identity(const NodeOptions& options) {
 
 std::shared_ptr<const storage::PositionFile> open_position_file(const NodeOptions& options) {
   try {
-    return std::make_shared<const storage::PositionFile>(options.data_directory);
+    return std::make_shared<const storage::PositionFile>(options.data_directory,
+                                                         make_identity(options));
   } catch (const Error& error) {
     spdlog::warn("the next start of this node counts as a reboot: {}", error.what());
     return nullptr;

@@ -19,8 +19,7 @@ void PositionRecorder::load_record() {
   raised_state.term = std::max(hard_state.term, durable_term_);
   log.set_hard_state(raised_state);
   const LogPosition position{record->last_term(), record->last_index()};
-  // The commit index starts at the checkpoint, which stands for the entries that it covers.
-  if (position.index > node_.commit_index && !log.contains(position)) {
+  if (!has_stored_entry(position)) {
     node_.lost_position = position;
     node_.callbacks.log_event(
         fmt::format("this node's disk is old: it lacks index={} of term={}, which it had stored",
@@ -29,7 +28,7 @@ void PositionRecorder::load_record() {
     record->clear_incarnation();
     return node_.callbacks.save_position(&*record);
   }
-  is_enabled_ = hard_state.is_initialized;
+  is_enabled_ = hard_state.is_initialized && !record->is_of_other_disk();
   if (is_enabled_ && record->incarnation() != 0 && hard_state.term >= durable_term_ &&
       hard_state.term <= record->table_term() &&
       hard_state.forced_recovery_term == record->forced_recovery_term() && !log.is_backfilling() &&
@@ -37,6 +36,15 @@ void PositionRecorder::load_record() {
     resume_incarnation(*record);
   }
   save_record();
+}
+
+// The commit index starts at the checkpoint, which stands for the entries that the log has dropped.
+// A history that a forced recovery has ended may be longer, but it has earlier terms.
+bool PositionRecorder::has_stored_entry(LogPosition position) const {
+  const Log& log = node_.log;
+  return log.contains(position) ||
+         (position.index <= node_.commit_index && position.term <= log.get_last_position().term &&
+          (position.index < log.get_base_index() || log.is_backfilling()));
 }
 
 void PositionRecorder::resume_incarnation(const proto::RaftPositionRecord& record) {

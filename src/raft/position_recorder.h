@@ -49,6 +49,7 @@ class PositionRecorder {
   };
 
   bool has_position() const;
+  bool has_stored_entry(LogPosition position) const;
   void resume_incarnation(const proto::RaftPositionRecord& record);
 
   NodeState& node_;

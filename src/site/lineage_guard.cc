@@ -127,22 +127,29 @@ void LineageGuard::record_current_disk() {
 
 void LineageGuard::update_acceptance(const raft::Status& status, TimePoint now) {
   if (!start_time_) start_time_ = now;
-  if (refusing_sites_ != 0 || is_fenced()) current_nodes_.erase(options_.address.node);
+  if (refusing_sites_ != 0 || is_fenced()) {
+    current_nodes_.erase(options_.address.node);
+    served_restart_term_ = 0;
+  }
   if (!leadership_) {
     if (status.leader == 0) acceptance_ = proto::ACCEPTANCE_PENDING;
     return;
   }
   // The first leader after a restart has compared its log with that of every voter.
   if (2 * (status.voters & current_nodes_).size() >= status.voters.size()) is_proven_ = true;
+  // Only majorities of admitted voters have elected leaders since the site last served. The term is
+  // 0 if one of those leaders ran release 0.4.0, which needs no proof to serve.
+  if (status.restart_term == 0 || status.restart_term == served_restart_term_) is_proven_ = true;
   if (other_sites_.empty() && (is_proven_ || now >= *start_time_ + acceptance_timeout))
     accept_only_site();
   if (is_awaiting_acceptance(now)) {
     acceptance_ = proto::ACCEPTANCE_PENDING;
   } else if (is_site_refused()) {
     acceptance_ =
-        lacks_required_acceptance() ? proto::ACCEPTANCE_MISSING : proto::ACCEPTANCE_PENDING;
+        lacks_required_acceptance() ? proto::ACCEPTANCE_MISSING : proto::ACCEPTANCE_REFUSED;
   } else {
     acceptance_ = proto::ACCEPTANCE_GIVEN;
+    served_restart_term_ = status.restart_term;
     current_nodes_.insert(options_.address.node);
   }
 }
@@ -156,6 +163,8 @@ void LineageGuard::accept_only_site() {
 void LineageGuard::receive_disk_state(NodeId source, const proto::LineageStamp& stamp,
                                       const raft::Status& status) {
   stamp.has_current_disk() ? current_nodes_.insert(source) : current_nodes_.erase(source);
+  if (status.is_caught_up && stamp.served_restart_term() == status.restart_term)
+    served_restart_term_ = status.restart_term;
   if (source != status.leader) return;
   acceptance_ = stamp.acceptance();
   if (acceptance_ != proto::ACCEPTANCE_GIVEN || !status.is_caught_up || refusing_sites_ != 0)
@@ -299,6 +308,7 @@ void LineageGuard::stamp_message(SiteId destination, proto::PeerMessage& message
   position.set_restore_term(state_.get_lineage().restore_term());
   if (destination == options_.address.site) {
     stamp.set_has_current_disk(has_current_disk());
+    stamp.set_served_restart_term(served_restart_term_);
     if (leadership_) stamp.set_acceptance(acceptance_);
   }
   if (destination == options_.address.site || !leadership_) return;
@@ -354,10 +364,9 @@ bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& m
       (stamp.takeover_term() > get_takeover_term() ||
        (stamp.takeover_term() == get_takeover_term() && is_copy())))
     set_copy_state({CopyKind::original, stamp.branch_id()});
-  // Old data would keep this node apart from the current disks. But a leader of two voters needs it
-  // for the first entry, without which no other site can accept that leader.
-  if (is_empty() && message.raft().has_leader_state() && status.voters.size() > 2 &&
-      (stamp.has_diverged() || stamp.has_old_disks()) && !stamp.is_recovery_forced())
+  // The data of a leader that may not serve would keep this node apart from the current disks.
+  if (is_empty() && (stamp.acceptance() == proto::ACCEPTANCE_MISSING ||
+                     stamp.acceptance() == proto::ACCEPTANCE_REFUSED))
     return false;
   if (conflict == proto::CONFLICT_NONE && is_from_other_branch(stamp)) {
     const bool is_source_old = stamp.has_diverged() || stamp.has_old_disks();

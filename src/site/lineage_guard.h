@@ -183,7 +183,8 @@ class LineageGuard {
   Term accepted_term_;
   TimePoint confirmation_time_ = TimePoint::max();  // For accepted_term_.
   NodeSet current_nodes_;                           // Of this site, as each last reported.
-  // Such disks intersect every majority, or an operator has forced a recovery.
+  Term served_restart_term_;                        // As in proto::LineageStamp.
+  // Such disks intersect every majority, a majority has kept running, or a recovery was forced.
   bool is_proven_ = false;
   proto::SiteAcceptance acceptance_ = proto::ACCEPTANCE_PENDING;  // According to the leader.
   std::optional<TimePoint> start_time_;

@@ -14,6 +14,7 @@
 #include "storage/io/checksummed_message.h"
 #include "storage/io/failure.h"
 #include "storage/log/segmented_log_store.h"
+#include "storage/position_file.h"
 #include "storage/rows/rocksdb_row_store.h"
 
 namespace interlock::storage {
@@ -173,6 +174,7 @@ void initialize_data_directory(const fs::path& path, const NodeIdentity& identit
   create_initialized_log(path / log_name, index + 1,
                          snapshot.value_or(InitialSnapshot()).hard_state);
   write_identity(path, identity);
+  PositionFile::erase_file(identity);
   fs::remove(marker_path);
   sync_directory(path);
 }

@@ -2,8 +2,10 @@
 
 #include <filesystem>
 #include <optional>
+#include <string>
 
 #include "proto/raft.pb.h"
+#include "storage/data_directory.h"
 #include "storage/io/file.h"
 
 namespace interlock::storage {
@@ -11,12 +13,16 @@ namespace interlock::storage {
 // Holds a node's position record (raft::PositionRecorder) in shared memory, which outlasts the
 // process but not a reboot, and which no snapshot of the data directory includes.
 //
-// The data directory names the file. It gets a new name whenever that file is missing or in use, so
-// a record never describes a directory that has since run on another machine. Not thread-safe.
+// A node has one such file on each machine. The record names the id of the data directory that it
+// describes. A directory gets a new id whenever it does not match, so a record never vouches for
+// one that has since run on another machine. Not thread-safe.
 class PositionFile {
  public:
-  // Locks the file that `data_directory` names, or creates one. Throws Error.
-  explicit PositionFile(const std::filesystem::path& data_directory);
+  // Opens or creates the file of `identity`, and locks it. Throws Error.
+  PositionFile(const std::filesystem::path& data_directory, const NodeIdentity& identity);
+
+  // For a directory that starts a new history. The file may be missing.
+  static void erase_file(const NodeIdentity& identity);
 
   // Returns nullopt if there is no intact record.
   std::optional<proto::RaftPositionRecord> read_record() const;
@@ -25,6 +31,7 @@ class PositionFile {
 
  private:
   File file_;
+  std::string position_id_;
 };
 
 }  // namespace interlock::storage

@@ -15,6 +15,7 @@ Task<> probe_availability(Context& context, const Scenario& scenario, Cluster& c
                           SqlClient& client, TimePoint end_time) {
   const SiteId site = client.get_site();
   std::size_t planned_abort_count = 0;  // A change of the mode ends one term at each site.
+  Term served_restart_term;  // A site that has served needs acceptance only after a restart.
   for (std::uint64_t id = std::uint64_t{site} << 20; context.get_time() < end_time; id += 2) {
     co_await context.sleep_for(context.draw_exponential(scenario.load_duration / 12));
     co_await client.connect();
@@ -24,9 +25,12 @@ Task<> probe_availability(Context& context, const Scenario& scenario, Cluster& c
                                           {std::to_string(site), std::to_string(id),
                                            std::to_string(other_site), std::to_string(id + 1)}}};
     const Response response = co_await client.execute_batch(std::move(statements));
+    const Node* leader = cluster.find_leader(site);
+    const Term restart_term = leader ? leader->process->get_status().raft.restart_term : Term();
+    if (response.is_success()) served_restart_term = restart_term;
     if (!cluster.is_undisturbed_since(site, other_site, start_time)) continue;
     if (response.error_message.starts_with(kv::no_acceptance_condition) &&
-        cluster.may_await_acceptance(site, start_time))
+        restart_term != served_restart_term && cluster.may_await_acceptance(site, start_time))
       continue;
     // A leaving node closes its connections.
     if (cluster.has_been_leaving(client.get_node()->machine.address)) continue;

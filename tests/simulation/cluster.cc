@@ -202,10 +202,8 @@ void Cluster::check_cluster_version(const Node& node) const {
 
 bool Cluster::may_await_acceptance(SiteId site, TimePoint time) {
   const std::vector<Node*> nodes = get_site_nodes(site);
-  const auto proven_count = std::ranges::count_if(nodes, [](Node* node) {
-    const auto record = node->machine.position_records.find(node->machine.disk.position_id);
-    return record != node->machine.position_records.end() && record->second;
-  });
+  const auto proven_count = std::ranges::count_if(
+      nodes, [](const Node* node) { return node->machine.has_own_position_record(); });
   return 2 * proven_count < std::ssize(nodes) &&
          std::ranges::none_of(
              get_topology().get_data_sites() - SiteSet{site},

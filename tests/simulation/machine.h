@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "base/cluster_version.h"
 #include "kv/topology.h"
@@ -55,7 +56,7 @@ struct Disk {
   support::LogContents log;
   support::RowContents rows;
   std::map<SiteId, support::RowContents> mirrors;
-  std::uint64_t position_id = 0;    // As in storage::PositionFile.
+  std::string position_id;          // As in storage::PositionFile.
   bool has_removal_marker = false;  // Its node has learned of its removal, and never starts again.
 };
 
@@ -66,8 +67,7 @@ struct Machine {
   ClusterVersion supported_version = latest_cluster_version;  // Of the installed release.
   kv::Topology cluster_file;                                  // It may be outdated.
   Disk disk;
-  // By Disk::position_id.
-  std::map<std::uint64_t, std::optional<proto::RaftPositionRecord>> position_records;
+  std::optional<proto::RaftPositionRecord> position_record;
   bool is_recovery_forced = false;          // For the next start.
   std::optional<bool> requires_acceptance;  // Likewise.
   // If any is not 0, the node has one processor, on which each received byte, each round of its
@@ -80,7 +80,10 @@ struct Machine {
   Duration min_slow_disk_latency{};
   Duration max_slow_disk_latency{};
 
-  void reboot() { position_records.clear(); }
+  bool has_own_position_record() const {
+    return position_record && position_record->position_id() == disk.position_id;
+  }
+  void reboot() { position_record.reset(); }
   void slow_down_disk(Duration min_latency, Duration max_latency, TimePoint end_time) {
     min_slow_disk_latency = min_latency;
     max_slow_disk_latency = max_latency;

@@ -75,11 +75,10 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
   const tuner::TunerOptions& tuner_options = scenario.get_tuner_options(machine.address.site);
   raft::Options raft_options = scenario.raft;
   raft_options.force_recovery = std::exchange(machine.is_recovery_forced, false);
-  if (!machine.position_records.contains(machine.disk.position_id))
-    machine.disk.position_id =
-        static_cast<std::uint64_t>(context.get_time().time_since_epoch() / 1us) + 1;
-  std::optional<proto::RaftPositionRecord>& position =
-      machine.position_records[machine.disk.position_id];
+  if (machine.position_record)
+    machine.position_record->set_is_of_other_disk(!machine.has_own_position_record());
+  if (!machine.has_own_position_record())
+    machine.disk.position_id = std::to_string(context.get_time().time_since_epoch() / 1us);
   replica_ = site::create_replica(
       {.address = machine.address,
        .topology = machine.cluster_file,
@@ -95,10 +94,12 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
        .supported_version = machine.supported_version,
        .requires_acceptance = std::exchange(machine.requires_acceptance, std::nullopt),
        .seed = context.random.draw_bits(),
-       .load_position = [&position] { return position; },
+       .load_position = [&machine] { return machine.position_record; },
        .save_position =
-           [&position](const proto::RaftPositionRecord* record) {
-             position = record == nullptr ? std::nullopt : std::optional(*record);
+           [&machine](const proto::RaftPositionRecord* record) {
+             machine.position_record = record == nullptr ? std::nullopt : std::optional(*record);
+             if (record != nullptr && !record->is_of_other_disk())
+               machine.position_record->set_position_id(machine.disk.position_id);
            }},
       log_store_, row_store_, *executor_, *this);
   gateway_ = txn::create_gateway({.address = machine.address,

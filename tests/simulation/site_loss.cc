@@ -222,6 +222,7 @@ class SiteLossRun {
     for (const auto& [address, disk] : disks) {
       Node& node = cluster_.get_nodes().at(address);
       node.machine.disk = disk;
+      node.machine.reboot();
       node.machine.is_recovery_forced = is_recovery_forced;
       cluster_.start_node(node);
     }

@@ -67,9 +67,7 @@ Task<> SiteOperator::change_sites(TimePoint end_time) {
     co_await connect_client(client_, SiteSet::from_count(max_site_count) - expendable_sites_);
     const Response response =
         co_await client_.execute_query("SELECT interlock_cancel_topology_change(-1)");
-    // A clock that jumps ends the wait for a destroyed site's silence early.
     if (response.error_code == error_code::object_not_in_prerequisite_state ||
-        response.error_message.ends_with("is running, so it is not removed by force") ||
         response.error_code == error_code::feature_not_supported) {
       break;
     }
@@ -180,7 +178,8 @@ Task<bool> SiteOperator::call_function(std::string_view function, std::string ar
   const Response response = co_await client_.execute_query(query);
   // A clock that jumps ends the wait for a destroyed site's silence early.
   if (response.error_code == error_code::object_not_in_prerequisite_state ||
-      response.error_message.ends_with("is running, so it is not removed by force") ||
+      (response.error_message.ends_with("is running, so it is not removed by force") &&
+       context_.statistics.contains("fault: clock jump")) ||
       (scenario_.has_upgrade && response.error_code == error_code::feature_not_supported) ||
       is_retryable_abort(response) || is_unknown_outcome(response)) {
     co_return false;

@@ -98,7 +98,7 @@ def restore_current_disk(cluster, node):
     return directory.with_suffix(".current").rename(directory)
 
 
-def force_recovery(cluster):
+def force_recovery(cluster, site=2):
     process = subprocess.Popen(
-        [EXECUTABLE, "node", *cluster.get_node_options(2, 1), "--force-recovery"])
-    cluster.processes[2, 1], cluster.pids[2, 1] = process, process.pid
+        [EXECUTABLE, "node", *cluster.get_node_options(site, 1), "--force-recovery"])
+    cluster.processes[site, 1], cluster.pids[site, 1] = process, process.pid

@@ -156,7 +156,7 @@ class Cluster(Server):
         for pid in self.pids.values():
             self.kill_process(pid)
         self.finish_processes()
-        for path in self.directory.glob("*/position_id"):
+        for path in self.directory.glob("site*-node*/position_id"):
             erase_position_record(path.parent)
         for connection in self.connections:
             with connection.lock:  # A statement may still be running on another thread.

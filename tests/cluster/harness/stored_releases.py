@@ -4,7 +4,7 @@ import shutil
 import tarfile
 from pathlib import Path
 
-from local_cluster import EXECUTABLE
+from local_cluster import EXECUTABLE, erase_position_record
 
 PREVIOUS_EXECUTABLE = Path(os.environ.get("INTERLOCK_PREVIOUS_EXECUTABLE", EXECUTABLE))
 
@@ -25,6 +25,7 @@ def install_data_directories(start_cluster, fixture, site_count=2, settings=()):
     data_directories = [cluster.directory / f"site{site}-node1" for site in cluster.sites]
     cluster_id = read_cluster_id(data_directories[0])
     for directory in data_directories:
+        erase_position_record(directory)
         shutil.rmtree(directory)
     with tarfile.open(fixture / "data.tar.xz") as archive:
         archive.extractall(cluster.directory)

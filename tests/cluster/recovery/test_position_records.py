@@ -6,7 +6,7 @@ import signal
 import psycopg
 import pytest
 
-from local_cluster import erase_position_record, wait_until
+from local_cluster import erase_position_record, get_position_path, wait_until
 from old_disks import (copy_disks, create_legs, force_recovery, kill_site, list_disks, reboot_site,
                        start_site)
 from servers import run_interlock
@@ -34,8 +34,7 @@ def wait_for_problem(cluster, text):
 def wait_for_position_records(cluster, site):
     """A node keeps one from its leader's first message after it has caught up."""
     for node in range(1, cluster.nodes_per_site + 1):
-        position_id = (cluster.get_data_directory(site, node) / "position_id").read_text().strip()
-        with open(f"/dev/shm/interlock-{position_id}", "rb", buffering=0) as file:
+        with open(get_position_path(cluster.get_data_directory(site, node)), "rb", 0) as file:
             wait_until(lambda: file.seek(0) or any(file.read(4)), 60)
 
 
@@ -145,3 +144,77 @@ def test_change_of_permissions_after_a_crash_makes_no_copy(start_cluster):
     (cluster.get_data_directory(2, 1) / "identity").chmod(0o640)
     start_site(cluster, 2)
     assert cluster.poll_query(COUNT_ROWS, site=2, timeout_s=60).fetchone() == (0,)
+
+
+def wait_for_old_disk_refusal(cluster, site):
+    start_site(cluster, site)
+    wait_for_refusal(cluster, site, COUNT_ROWS, f"site {site} runs on old disks")
+
+
+def test_longer_log_from_before_a_forced_recovery_is_old(start_cluster):
+    cluster = start_cluster(is_manual=True, settings=["raft.checkpoint_entries=100"])
+    directory = cluster.get_data_directory(1, 1)
+    assert cluster.poll_query("CREATE TABLE legs (site integer)", timeout_s=60)
+    cluster.stop_node(1)
+    first_directory = shutil.copytree(directory, cluster.directory / "first")
+    cluster.start_node(1)
+    assert cluster.poll_query("DELETE FROM legs", timeout_s=60)
+    connection = cluster.connect()
+    for _ in range(300):
+        connection.execute("INSERT INTO legs VALUES (1)")
+    cluster.stop_node(1)
+    second_directory = shutil.copytree(directory, cluster.directory / "second")
+
+    roll_back_volume(directory, first_directory)
+    force_recovery(cluster, site=1)
+    assert cluster.poll_query("INSERT INTO legs VALUES (2)", timeout_s=60)
+    cluster.stop_node(1)
+    roll_back_volume(directory, second_directory)
+    wait_for_old_disk_refusal(cluster, 1)
+
+
+def test_snapshot_from_before_an_earlier_reboot_is_old(start_cluster):
+    cluster = start_cluster(is_manual=True)
+    directory = cluster.get_data_directory(1, 1)
+    assert cluster.poll_query("CREATE TABLE legs (site integer)", timeout_s=60)
+    reboot_site(cluster, 1)
+    old_directory = shutil.copytree(directory, cluster.directory / "old")
+    cluster.start_node(1)
+    assert cluster.poll_query("INSERT INTO legs VALUES (2)", timeout_s=60)
+    kill_site(cluster, 1)
+    shutil.rmtree(directory)
+    old_directory.rename(directory)
+    wait_for_old_disk_refusal(cluster, 1)
+
+
+def test_replaced_disks_are_old_when_they_return(start_cluster):
+    cluster = start_cluster(2, 3, is_manual=True)
+    create_legs(cluster)
+    for node, (directory, old_directory) in enumerate(list_disks(cluster), 1):
+        cluster.stop_node(2, node)
+        directory.rename(old_directory)
+        cluster.start_node(2, node)
+        wait_until(cluster.is_healthy, 60)
+    assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", site=2, timeout_s=60)
+    for site in (1, 2):
+        kill_site(cluster, site)
+    for directory, old_directory in list_disks(cluster):
+        shutil.rmtree(directory)
+        old_directory.rename(directory)
+    wait_for_old_disk_refusal(cluster, 2)
+
+
+def test_site_serves_alone_after_graceful_reboots_beside_a_missing_node(start_cluster):
+    cluster = start_cluster(2, 3, is_manual=True)
+    create_legs(cluster)
+    wait_for_position_records(cluster, 1)
+    kill_site(cluster, 2)
+    cluster.stop_node(1, 3, signal.SIGKILL)
+    for node in (1, 2, 1):
+        # Both running nodes serve then, so the one that stays can be the witness.
+        for running_node in (1, 2):
+            assert cluster.poll_query("DELETE FROM legs WHERE site = 1", 1, running_node, 60)
+        cluster.stop_node(1, node)
+        erase_position_record(cluster.get_data_directory(1, node))
+        cluster.start_node(1, node)
+    assert cluster.poll_query("INSERT INTO legs VALUES (1, 1)", timeout_s=60)

@@ -58,7 +58,7 @@ TEST_F(LineageGuardTest, OnlySiteWithoutProofWaitsForUnknownNodes) {
   topology.sites.resize(1);
   guard_.set_topology(topology);
   start_leadership(2);
-  const raft::Status status{.leader = 1, .voters = {1, 2, 3}};
+  const raft::Status status{.leader = 1, .restart_term = 2, .voters = {1, 2, 3}};
   guard_.record_current_disk();
   guard_.update_acceptance(status, now_);
   guard_.update_acceptance(status, now_ += 2s);
@@ -66,6 +66,26 @@ TEST_F(LineageGuardTest, OnlySiteWithoutProofWaitsForUnknownNodes) {
   guard_.update_acceptance(status, now_ += 500ms);
   EXPECT_FALSE(guard_.is_awaiting_acceptance(now_));
   EXPECT_FALSE(guard_.is_site_refused());
+}
+
+TEST_F(LineageGuardTest, SuccessorOfAnEarlierReleaseNeedsNoAcceptance) {
+  start_leadership(2);
+  guard_.update_acceptance({.leader = 1, .restart_term = 2, .voters = {1, 2, 3}}, now_ += 3s);
+  EXPECT_TRUE(guard_.is_site_refused());
+  guard_.update_acceptance({.leader = 1, .restart_term = 0, .voters = {1, 2, 3}}, now_);
+  EXPECT_FALSE(guard_.is_site_refused());
+}
+
+TEST_F(LineageGuardTest, EmptyNodeIgnoresOnlyALeaderThatMayNotServe) {
+  proto::PeerMessage message;
+  proto::LineageStamp& stamp = *message.mutable_lineage();
+  stamp.set_site_count(2);
+  stamp.set_node_count(3);
+  stamp.set_is_unverified_copy(true);
+  stamp.set_has_diverged(true);
+  EXPECT_TRUE(guard_.admit_message({1, 2}, message, {.voters = {1, 2, 3, 4}}, now_));
+  stamp.set_acceptance(proto::ACCEPTANCE_REFUSED);
+  EXPECT_FALSE(guard_.admit_message({1, 2}, message, {.voters = {1}}, now_));
 }
 
 TEST_F(LineageGuardTest, NewLeaderDoesNotWaitIfAnEarlierLeaderStayedAccepted) {
