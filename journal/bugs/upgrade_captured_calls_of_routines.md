@@ -18,3 +18,4 @@ A printed string body qualifies such a call, so a dump keeps it. A client's stat
 **Cost.** A query cannot use an index that casts a boolean to `name`.
 
 **Tests.** The fixture `0.3.1-builtins`, in `test_stored_text_keeps_calling_routines_with_names_of_new_builtins` and `test_dump_restores_after_upgrade`.
+`test_index_on_changed_expression_checks_writes` shows both open cases, and their repair.

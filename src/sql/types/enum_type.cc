@@ -82,7 +82,7 @@ EnumDigest compute_enum_digest(const EnumType& definition) {
 std::size_t estimate_enum_bytes(const EnumType& definition) {
   std::size_t byte_count = sizeof(EnumType);
   for (const std::string& label : definition.labels)
-    byte_count += sizeof(label) + label.size() + sizeof(std::int64_t);
+    byte_count += sizeof(std::string) + label.size() + sizeof(std::int64_t);
   return byte_count;
 }
 

@@ -57,5 +57,5 @@ ALTER TYPE state ADD VALUE 'open'
     for iteration in range(500):
         labels = ", ".join(f"'{iteration:04}_{index:058}'" for index in range(3000))
         connection.execute(f"BEGIN; CREATE TYPE label AS ENUM ({labels}); ROLLBACK")
-    assert read_node_rss_mib(cluster) - initial_rss_mib < 150
+    assert read_node_rss_mib(cluster) - initial_rss_mib < 120
     assert_script_results(other, use_enum)
