@@ -84,6 +84,7 @@ void Leader::receive_site_message(SiteId source, proto::SiteMessage message, boo
   // Its records must have the format that the segment needs.
   if (message.has_segment())
     log_.activate_cluster_version(decode_cluster_version(message.cluster_version()));
+  coordinator_.extend_progress_deadlines(source, message);
   witness_.receive_message(source, std::move(message), is_new_leader);
 }
 

@@ -627,6 +627,18 @@ proto::LeaseRequest& Coordinator::add_lease_request(const Transaction& transacti
   return request;
 }
 
+void Coordinator::extend_progress_deadlines(SiteId source, const proto::SiteMessage& message) {
+  for (const proto::LeaseReply& reply : message.lease_replies()) {
+    if (reply.prepare_bytes() == 0) continue;
+    Transaction* transaction = find_transaction(TransactionId{reply.transaction_id()});
+    if (SiteState* site = transaction == nullptr ? nullptr : transaction->find_site(source)) {
+      site->progress_deadline =
+          std::max(site->progress_deadline,
+                   context_.now + get_transfer_allowance(reply.prepare_bytes()) + progress_timeout);
+    }
+  }
+}
+
 void Coordinator::receive_lease_reply(SiteId source, const proto::LeaseReply& reply) {
   Transaction* transaction = find_transaction(TransactionId{reply.transaction_id()});
   SiteState* site = transaction == nullptr ? nullptr : transaction->find_site(source);

@@ -71,6 +71,9 @@ class Coordinator {
   void prefetch_replies(const proto::SiteMessage& message) const;
   void receive_execute_reply(SiteId source, proto::ExecuteReply& reply);
   void receive_lease_reply(SiteId source, const proto::LeaseReply& reply);
+  // Allows time for the large prepares that `message` announces. Call it when the message arrives:
+  // it may then wait for those very records.
+  void extend_progress_deadlines(SiteId source, const proto::SiteMessage& message);
   // Call it for each message from another site, after its bodies.
   void receive_clock(SiteId source, const proto::SiteMessage& message);
 

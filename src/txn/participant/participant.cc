@@ -255,6 +255,15 @@ void Participant::prepare_branch(Branch& branch) {
     if (vote.concurrent_assigners().empty()) round.logged_lease = lease;
   }
   kv::SealedWrites sealed = seal_writes(branch);
+  if (const SiteId home_site = get_home_site(branch.id);
+      home_site != context_.site && sealed.writes.size() > max_control_bytes) {
+    proto::LeaseReply& notice = *context_.outbox.get_message(home_site).add_lease_replies();
+    notice.set_transaction_id(to_integer(branch.id));
+    notice.set_round_number(branch.round_number);
+    notice.set_lease(extend_lease(branch));
+    notice.set_is_executing(true);
+    notice.set_prepare_bytes(sealed.writes.size() + sealed.locks.size());
+  }
   const std::optional<std::uint64_t> catalog_version =
       executor_.find_catalog_version(sealed.writes);
   proto::Record record;
