@@ -35,6 +35,19 @@ DELETE FROM users WHERE id IN (2, 3, 4)
 DROP TABLE users, messages, orders, items""")
 
 
+@pytest.mark.xfail(strict=True, reason="K-11: a later parent's CASCADE precedes an earlier's check")
+def test_check_precedes_the_action_of_a_later_parent(start_cluster, postgresql):
+    for server in (postgresql, start_cluster()):
+        assert_script_results(server.connect(), """
+CREATE TABLE senders (id integer PRIMARY KEY)
+CREATE TABLE letters (sender integer REFERENCES senders ON DELETE RESTRICT,
+  receiver integer REFERENCES senders ON DELETE CASCADE)
+INSERT INTO senders VALUES (1), (2); INSERT INTO letters VALUES (1, 2)
+DELETE FROM senders
+-- expected: ERROR 23503
+DROP TABLE senders, letters""")
+
+
 def draw_schema(generator, placement):
     """Only `orders` is a second parent, and its actions are of the next level."""
     def draw_reference(parent):

@@ -82,6 +82,14 @@ def test_limit_ends_side_effects(start_cluster, query, row_count):
     assert fetch_value(connection, "SELECT currval('numbers')") == row_count
 
 
+@pytest.mark.xfail(strict=True, reason="K-12: the subquery's read-ahead calls nextval() 300 times")
+def test_limit_ends_side_effects_that_a_subquery_uses(start_cluster):
+    connection = create_tables(start_cluster)
+    query = f"SELECT id, number FROM s WHERE {FARE.replace('s.id', 's.number')} % 5 = 0 LIMIT 40"
+    connection.execute(NUMBERED + query)
+    assert fetch_value(connection, "SELECT currval('numbers')") == 200
+
+
 def test_selective_condition_below_limit_skips_no_row(start_cluster):
     """The query needs 200 rows. It may compute all 300, because its subquery uses their numbers."""
     connection = create_tables(start_cluster)

@@ -1,5 +1,6 @@
 #include "site/lineage_guard.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/memory_row_store.h"
@@ -111,6 +112,21 @@ TEST_F(LineageGuardTest, RefusalForOldDisksCountsOnlyWhileTheNodeLeads) {
   stamp.set_heard_term(3);
   guard_.admit_message({2, 1}, message, {.term = 3, .leader = 1}, now_);
   EXPECT_TRUE(guard_.is_site_refused());
+}
+
+// Expected to fail, as K-21. A paused leader reads a false refusal before it resigns.
+TEST_F(LineageGuardTest, RefusalForOldDisksEndsIfNoMajorityConfirmsTheLeader) {
+  proto::PeerMessage message;
+  proto::LineageStamp& stamp = *message.mutable_lineage();
+  stamp.set_site_count(2);
+  stamp.set_heard_term(2);
+  stamp.set_heard_nonce(own_nonce);
+  stamp.set_conflict(proto::CONFLICT_OLD_DISKS);
+  start_leadership(2);
+  guard_.admit_message({2, 1}, message, {.term = 2, .leader = 1}, now_);
+  guard_.record_leadership_end();
+  guard_.update_acceptance({.term = 2, .voters = {1, 2, 3}}, now_ += 60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(guard_.is_site_refused()), "is_site_refused");
 }
 
 TEST_F(LineageGuardTest, DivergedCopyThatHasAppliedNothingFollowsOnlyAWitnessedOriginal) {
