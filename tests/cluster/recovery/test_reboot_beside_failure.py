@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from local_cluster import erase_position_record
+from local_cluster import erase_position_record, wait_until
 from servers import run_interlock
 
 
@@ -21,5 +21,6 @@ def test_follower_fails_during_the_graceful_reboot_of_another(start_cluster):
     cluster.stop_node(1, stopped_node)
     erase_position_record(cluster.get_data_directory(1, stopped_node))
     cluster.stop_node(1, failed_node, signal.SIGKILL)
+    wait_until(lambda: any("resigned" in cluster.read_log(1, node) for node in (1, 2, 3)), 10)
     cluster.start_node(1, stopped_node)
     assert cluster.poll_query("INSERT INTO bookings VALUES (1)", 1, stopped_node)
