@@ -2,7 +2,7 @@
 
 Independent testers (models) found the lettered ids on real processes. A reviewer (a model) collected the ids with K from the project's own records.
 Most causes come from reading the code, so confirm them. Nobody tried a fix in this round, unless the line links to a page that says so.
-The [README](../../README.md#known-issues) has each bug's workaround and test. The decided limits are in [limits.md](../limits.md).
+The [README](../../README.md#known-issues) has each bug's workaround and test. The decided limits are in [limits.md](../limits.md). Among them is the rest of K-19: a takeover needs every other site.
 
 ## Lost data
 
@@ -14,6 +14,7 @@ The [README](../../README.md#known-issues) has each bug's workaround and test. T
 
 | Id | Cause |
 |---|---|
+| None | An import notices a lost log only by [a report that it may not read, and a record that may be lost](import_skips_lost_rows.md) |
 | K-8 | Only the zones that the gateway knows an operation to use [are compared](sites_used_other_zone_rules.md) |
 | OPS-9 | 0.4.0 changed the meaning of two expressions that [an index of 0.3.1 can have](upgrade_captured_calls_of_routines.md) |
 | K-11 | Checks and actions run for all rows of a level, and [not row by row](checks_followed_every_action.md) |
@@ -41,8 +42,8 @@ The [README](../../README.md#known-issues) has each bug's workaround and test. T
 | STR-4 | A reservation with a conflict queues twice for the mutex of `SequenceClient::update_counters()`. Each wait is a new transaction with a fixed timeout of 2 s, in which the client's retry has no age |
 | STR-7 | `LockWaits::extend_wait()` sets `has_stalled` only for a waiter that outranks all holders and earlier waiters. The others time out, and their retries take their other locks again |
 | STR-8 | `RemoteAdmission` regulates the leader's delay to 40 ms, and `GatewayAdmission` lowers its limit at any delay above 20 ms, so that limit stays at `min_limit`. Four sites had equal closed-loop pools, and all remote rows were at site 1, whose processor was the bottleneck. It had 0.86 of another site's rate with 200 connections a site, and 0.07 to 0.22 with 1,000 to 1,500 |
-| RST-2 | `Consensus::receive_stop_response()` chooses no witness if a majority answers, and the reboot erases the position record. 0.4.0 passes the test. A stop could always leave a witness record, for a process that finds no position record |
-| RST-9 | Likely: the node has caught up with a leader of the old voters, so `Follower::has_missed_voter_change()` is false, and the real leader starts no new incarnation for it |
+| RST-2 | `Consensus::receive_stop_response()` chooses no witness if a majority answers, and the reboot erases the position record. 0.4.0 resumed. [Keeping both records is unsafe](position_record_first_review.md) |
+| RST-9 | Likely: the node has caught up with a leader of the old voters, so `Follower::has_missed_voter_change()` is false, and the real leader starts no new incarnation for it. The test shows it in about 2 of 3 runs |
 | REG-5 | The takeover needs the lost site's answer, and [its removal needs the takeover](site_lost_with_standby_region.md) |
 | K-21 | A refusal counts if the node [still believes that it leads](deposed_leader_refused_for_old_disks.md). It should count only after a majority has confirmed that leadership again |
 | K-28 | The recovery's steps are [sequential, need every site, and ship every key to the driver](../recovery_job.md#speed) |
@@ -91,9 +92,8 @@ The [README](../../README.md#known-issues) has each bug's workaround and test. T
 | K-51, K-53 | The history checker excuses a stale read of an aborted locking batch if rows move. It counts a partition under `standby` as a node's fault |
 | K-55 | The simulation allows 40003 at a removed standby, 57P01 at joining nodes, and aborts at a change of survival. It stops removed nodes before its checks |
 | K-56 | Seven planted defects were removed without a recorded replacement: `stale_table_version`, `catalog_stale_read_after_change`, `catalog_stale_read_without_lease`, `catalog_prepare_not_reported`, `load_chunk_marker_ignored`, `site_change_site_not_empty`, and the epoch check of `recovery_loss_keeps_epoch` |
-| K-57 | `test_cluster_restarts_although_one_region_has_lost_data` pauses all nodes first, so that no standby campaigns |
 | K-58 | A test tolerates 0.4 MB/s against the manual's 0.5, and runs with survival get wider bounds on latency |
-| K-59 | CI never upgrades from a real earlier executable, and runs only 200 seeds with progress clients |
+| K-59 | CI never upgrades from a real earlier executable, and runs only 200 seeds with progress clients. The model in `tests/model/survival` has superseded rules |
 
 ## Leads without a test
 

@@ -9,6 +9,7 @@ from client_group import ClientGroup, create_group_user, measure_latencies
 HOLD_SECONDS = 14
 MAX_UNRELATED_LATENCY_SECONDS = 2
 UNRELATED_SQL = "UPDATE notes SET amount = amount + 1 WHERE id = 1"
+MONITORING_SQL = "SELECT pg_blocking_pids(pg_backend_pid())"
 QUEUED_SQL = "UPDATE trains SET seat_count = seat_count * 1 WHERE id = 1"
 
 
@@ -56,6 +57,6 @@ def test_waiters_of_one_row_do_not_stop_an_unrelated_update(start_cluster):
                                      "(not run: it needs 2,500 connections)")
 def test_search_for_a_blocker_causes_no_election(start_cluster):
     cluster = start_site(start_cluster)
-    _, errors = measure_unrelated_updates(cluster, 2500, "SELECT pg_blocking_pids(pg_backend_pid())")
+    _, errors = measure_unrelated_updates(cluster, 2500, MONITORING_SQL)
     election_count = sum(cluster.read_log(1, node).count("elected leader") for node in (1, 2, 3))
     assert election_count == 1 and not errors, (election_count, errors)

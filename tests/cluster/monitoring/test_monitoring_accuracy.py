@@ -7,7 +7,7 @@ from browser import get_text, open_web_page, wait_for_health
 from http_client import fetch_path, fetch_status
 from local_cluster import poll_until, wait_until
 from regions import wait_for_takeover
-from support import create_counters, start_call, try_statement
+from support import create_counters, fetch_value, start_call, try_statement
 
 
 @pytest.fixture
@@ -103,8 +103,8 @@ def test_status_lists_the_session_of_a_counted_retry(start_cluster):
             pass
 
     start_call(retry_update)
-    wait_until(lambda: fetch_status(cluster, node)["views"]["interlock_sites"][0]["oldest_retry_ms"],
-               15)
+    observer = cluster.connect()
+    wait_until(lambda: fetch_value(observer, "SELECT oldest_retry_ms FROM interlock_sites"), 15)
     assert poll_until(lambda: any(
         session["retries"] for session in fetch_status(cluster, node)["sessions"]), 2)
 
