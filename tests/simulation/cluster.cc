@@ -201,7 +201,12 @@ void Cluster::check_cluster_version(const Node& node) const {
 }
 
 bool Cluster::may_await_acceptance(SiteId site, TimePoint time) {
-  const std::vector<Node*> nodes = get_site_nodes(site);
+  const Node* leader = find_leader(site);
+  if (leader == nullptr) return false;
+  std::vector<Node*> nodes = get_site_nodes(site);
+  std::erase_if(nodes, [voters = leader->process->get_status().raft.voters](const Node* node) {
+    return !voters.contains(node->machine.address.node);
+  });
   const auto proven_count = std::ranges::count_if(
       nodes, [](const Node* node) { return node->machine.has_own_position_record(); });
   return 2 * proven_count < std::ssize(nodes) &&

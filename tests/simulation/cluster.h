@@ -77,7 +77,7 @@ class Cluster {
   // True if no fault has affected the two sites, or the links between them, since shortly before
   // `time`.
   bool is_undisturbed_since(SiteId site, SiteId other_site, TimePoint time) const;
-  // True if most machines of `site` lack a position record, and it may have reached no other site
+  // True if most voters of `site` lack a position record, and it may have reached no other site
   // since `time`.
   bool may_await_acceptance(SiteId site, TimePoint time);
   // Returns the latest time up to `time` at which every site had recovered from every fault.
