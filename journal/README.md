@@ -11,6 +11,7 @@ A page describes the product as it was then. The README lists the [bugs that are
 - [Locks by column](column_locks.md)
 - [Waits for remembered locks](predicted_locks.md)
 - [Statements that lock a whole table](table_locks.md)
+- [Requests for an advisory lock, in batches](advisory_lock_batches.md)
 - [Progress under contention](progress.md)
 - [Savepoints](savepoints.md)
 - [Statement numbers](statement_numbers.md)
@@ -39,6 +40,7 @@ A page describes the product as it was then. The README lists the [bugs that are
 
 - [Membership changes](membership.md)
 - [The restart rule](restart_rule.md)
+- [The position record](position_record.md)
 - [A graceful restart while another node is down](graceful_restart.md)
 - [Partial failures](partial_failures.md)
 - [A setting that requires acceptance](required_acceptance.md)
@@ -59,6 +61,8 @@ A page describes the product as it was then. The README lists the [bugs that are
 - [A second review of the survival specification](survival_review.md)
 - [Voters in three regions](survival_voters.md)
 - [Building `standby`](standby.md)
+- [The invariants of `standby`](standby_invariants.md)
+- [A restart without every witness](restart_without_witnesses.md)
 - [Bookings after a takeover](takeover_under_load.md)
 - [Provisional commits](provisional_commits.md)
 - [One stream for mirrors and witnesses](stream_format.md)
