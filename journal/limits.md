@@ -36,7 +36,7 @@ the log and traffic. That would still not be serializable if it had read a lost 
 2. In the other, A and B committed an entry while C was cut off. B then restarted from a copy of its disk that predates the entry.
 
 B and C have the same state in both. If they resume in the first, they lose an acknowledged commit in the second. A graceful stop escapes this, because it leaves its position in
-[another node's memory](graceful_restart.md), unless [that node crashes](bugs/bug-63-stop-witness.md).
+[another node's memory](graceful_restart.md). The crash of a process escapes it too, by the [position record](position_record.md). A machine's crash does not.
 
 **Could be narrowed** by changing the assumptions: trusting disks, as plain Raft does; a hardware counter that cannot go back; or five nodes a site.
 
@@ -77,7 +77,8 @@ which real-time order is checked.
 | Limit | State |
 |---|---|
 | A damaged last log frame looks like a torn write | [Fixed](bugs/bug-22-lost-log-end.md) for a site of one node. A larger site has other copies |
-| All of a site's volumes are rolled back, and no other site answers | A documented limit. [No rule](bugs/bug-37-slightly-old-disks.md) detects it and also serves after a restart during a partition |
+| All of a site's volumes are rolled back, and no other site answers | The site [waits](position_record.md). After a reboot, a rollback stays unnoticed only if no site that answers has heard of the lost commits |
+| With `standby`, one region is rolled back while a second is unreachable | Two faults, beyond the promise. [A restart without every witness](restart_without_witnesses.md) can then lose what only the second had, which then refuses the site |
 | A reader exchanges its locks for a snapshot, and assignments do not exclude each other | A departure from strict two-phase locking, chosen for [reports](snapshots.md) and [hot rows](column_locks.md). It could be undone at that cost. The results are serializable |
 | `FOR UPDATE` of a replicated row locked one copy | [Fixed](bugs/bug-48-explicit-locks.md) |
 | A paused node, or one without power, leaves its clients waiting | Unavoidable at the server, which can send nothing. The client needs a timeout or keepalives |

@@ -5,9 +5,8 @@
 
 #include "proto/online_change.pb.h"
 #include "sql/catalog/role_privileges.h"
+#include "sql/catalog/search_path.h"
 #include "sql/jobs/job_context.h"
-#include "sql/session/search_path.h"
-#include "sql/session/settings.h"
 
 namespace interlock::sql {
 namespace {

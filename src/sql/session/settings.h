@@ -12,13 +12,12 @@
 #include <utility>
 
 #include "base/time.h"
+#include "sql/catalog/search_path.h"
 #include "sql/types/environment.h"
 
 namespace interlock::sql {
 
 inline constexpr std::string_view postgres_version = "15.0";
-
-inline constexpr std::string_view default_search_path = "\"$user\", public";
 
 enum class NoticeLevel { notice, warning };
 

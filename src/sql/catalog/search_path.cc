@@ -1,4 +1,4 @@
-#include "sql/session/search_path.h"
+#include "sql/catalog/search_path.h"
 
 #include <algorithm>
 #include <memory>

@@ -10,6 +10,8 @@
 
 namespace interlock::sql {
 
+inline constexpr std::string_view default_search_path = "\"$user\", public";
+
 // Gives catalogs the search paths of sessions. Sessions with equal paths get the same copy, so they
 // share their plans. Not thread-safe.
 class SearchPathCache {
