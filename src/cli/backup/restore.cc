@@ -135,10 +135,10 @@ std::optional<RecoveryTarget> RecoveryOptions::find_target(SiteSet sites) const 
     return std::nullopt;
   }
   const WallTime requested_time = parse_recovery_time(time);
+  RecoveryTarget target = find_recovery_target(*archive_directory, sites, requested_time);
   // For any other time, an archive that ends earlier is an error.
   for (const SiteId site : requested_time == WallTime::max() ? sites : SiteSet())
     check_archive_end(*archive_directory, site);
-  RecoveryTarget target = find_recovery_target(*archive_directory, sites, requested_time);
   fmt::print("Restoring the state of {}.\n", format_recovery_time(target.time));
   print_discarded_commits(describe_later_commits(target, sites), sites);
   if (requested_time != WallTime::max() && requested_time > target.time + 1s) {

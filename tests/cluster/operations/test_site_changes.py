@@ -434,6 +434,7 @@ def test_commands_for_real_machines(start_cluster, tmp_path):
 def test_long_read_survives_the_retirement_of_a_site(start_cluster):
     cluster = start_cluster(3)
     create_items(cluster)
+    cluster.execute("CREATE TABLE depots (id integer); INSERT INTO depots VALUES (7)", site=3)
     reader, observer = cluster.connect(1), cluster.connect(2)
     reader.execute("BEGIN READ ONLY DEFERRABLE")
     count_rows = "SELECT count(*) FROM items WHERE site = 3"
@@ -442,6 +443,7 @@ def test_long_read_survives_the_retirement_of_a_site(start_cluster):
     wait_until(lambda: removal.done() or "the end of the long reads" in (
         fetch_value(observer, "SELECT interlock_topology_progress()") or ""))
     assert (fetch_value(reader, count_rows), fetch_value(observer, count_rows)) == (ROW_COUNT, 0)
+    assert fetch_value(reader, "TABLE depots") == fetch_value(observer, "TABLE depots") == 7
     reader.execute("COMMIT")
     removal.result()
 
