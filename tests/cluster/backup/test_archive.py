@@ -139,12 +139,14 @@ def test_restore_of_latest_names_the_site_whose_archive_ends_early(start_cluster
     with run_archive(cluster, tmp_path):
         wait_for_archive(cluster)
     shutil.copytree(tmp_path / "archive" / "site2", tmp_path / "early")
+    early_manifest = (tmp_path / "archive" / "archive.json").read_text()
     insert_pairs(cluster, [1])
     with run_archive(cluster, tmp_path):
         create_backup(cluster, tmp_path)
         wait_for_archive(cluster)
     shutil.rmtree(tmp_path / "archive" / "site2")
     shutil.move(tmp_path / "early", tmp_path / "archive" / "site2")
+    (tmp_path / "archive" / "archive.json").write_text(early_manifest)
     with pytest.raises(RuntimeError, match="of site 2 ends before the backup of site 1"):
         restore_cluster(start_cluster, tmp_path, "latest")
 
