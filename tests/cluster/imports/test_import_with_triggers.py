@@ -1,5 +1,8 @@
 """A row trigger multiplies the operations of a chunk's transaction."""
-from local_cluster import wait_until
+import pytest
+
+from fault_support import run_process
+from local_cluster import EXECUTABLE, wait_until
 from support import fetch_value
 
 ROW_COUNT = 10_000
@@ -28,3 +31,23 @@ def test_import_with_a_trigger_that_uses_another_site_ends(start_cluster):
     assert result.returncode == 0, result.stderr
     assert fetch_value(connection, "SELECT count(*) FROM bookings") == ROW_COUNT
     assert connection.execute("SELECT DISTINCT available FROM slots").fetchall() == [(0,)]
+
+
+@pytest.mark.xfail(run=False, reason="USR-5: a chunk that reaches the deadline is repeated whole "
+                                     "(not run: it takes 90 s)")
+def test_import_with_a_slow_trigger_ends(start_cluster, tmp_path):
+    """The triggers of a chunk of 1,000 rows take 30 s."""
+    cluster = start_cluster()
+    cluster.execute("""
+        CREATE TABLE bookings (id bigint PRIMARY KEY);
+        CREATE FUNCTION delay_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          PERFORM pg_sleep(0.03);
+          RETURN NEW;
+        END $$;
+        CREATE TRIGGER delay_row BEFORE INSERT ON bookings
+          FOR EACH ROW EXECUTE FUNCTION delay_row()""")
+    path = tmp_path / "bookings.csv"
+    path.write_text("id\n" + "".join(f"{n}\n" for n in range(1000)))
+    with run_process([EXECUTABLE, "import", "--data-dir", cluster.directory, "--table", "bookings",
+                      path]) as process:
+        assert process.wait(90) == 0
