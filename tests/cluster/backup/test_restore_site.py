@@ -13,7 +13,7 @@ import pytest
 
 from fault_support import run_process
 from forced_recovery import commit_statement, replace_with_old_disks
-from local_cluster import EXECUTABLE, wait_until
+from local_cluster import EXECUTABLE, erase_position_record, wait_until
 from log_readers import (create_backup, follow_changes, make_command, restore_cluster, run_archive,
                          run_until_exit, wait_for_archive)
 from support import RETRYABLE_ERRORS, try_statement
@@ -329,6 +329,7 @@ def test_old_disks_never_serve_again(start_cluster, tmp_path):
             cluster.run_command("kill", site=2, node=node)
         for node in nodes:
             current, spare = (path / f"site2-node{node}" for path in (cluster.directory, tmp_path))
+            erase_position_record(current)  # With it, the old disks would elect no leader.
             shutil.move(current, tmp_path / "swap")
             shutil.move(spare, current)
             shutil.move(tmp_path / "swap", spare)
