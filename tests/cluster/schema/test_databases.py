@@ -238,8 +238,10 @@ def test_feed_shows_one_database_and_a_backup_has_all(start_cluster, tmp_path):
     connections = create_databases(cluster, "first", "second")
     with run_archive(cluster, tmp_path):
         create_backup(cluster, tmp_path)
-        with follow_changes(cluster) as feed:
-            cursor = feed.cursor
+        cursors = {}
+        for name in connections:
+            with follow_changes(cluster, "--database", name) as feed:
+                cursors[name] = feed.cursor
         for name, connection in connections.items():
             connection.execute(f"CREATE VIEW of_{name} AS SELECT 1; CREATE SEQUENCE to_{name}; "
                                "INSERT INTO slots (site) VALUES (2)")
@@ -251,7 +253,7 @@ def test_feed_shows_one_database_and_a_backup_has_all(start_cluster, tmp_path):
         end_time = read_clock()
         wait_for_archive(cluster)
     for name in connections:
-        with follow_changes(cluster, "--database", name, "--cursor", cursor) as feed:
+        with follow_changes(cluster, "--database", name, "--cursor", cursors[name]) as feed:
             line = feed.read_transaction()
             assert sorted(entry["name"] for entry in line["definitions"]) == [
                 f"of_{name}", f"to_{name}"]
