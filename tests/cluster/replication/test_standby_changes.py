@@ -2,6 +2,8 @@
 import itertools
 import time
 
+import pytest
+
 from local_cluster import wait_until
 from region_cluster import CREATE_ITEMS, run_region_cluster
 from support import SUCCESS, start_call, try_statement
@@ -73,6 +75,17 @@ def test_first_new_node_gives_the_home_region_of_a_site_that_replaces_all_nodes(
         cluster.change_nodes(1, [4, 2], [1, 2])
         assert cluster.read_survival("region, home_region", site=2)[0] == (4, 4)
         wait_until(lambda: cluster.read_survival("is_protected", site=2) == [(True,)] * 3)
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError,
+                   reason="REG-5: the removal and the other site's takeover wait for each other")
+def test_site_that_is_lost_with_the_home_region_of_another_is_removed_by_force():
+    with run_region_cluster([[1, 4], [2, 3], [3, 4], [4, 1]]) as cluster:
+        cluster.insert_items(1)
+        cluster.kill_nodes(cluster.list_region_nodes(2) + cluster.list_region_nodes(3))
+        wait_until(lambda: "site 2 is unreachable" in cluster.read_log(1, 1))
+        cluster.run_topology("remove-site", "--site=2", "--force")
+        assert cluster.read_ids(3, site=1) == [1]
 
 
 def test_site_with_writers_moves_over_a_round_trip_of_800_ms(start_cluster):
