@@ -22,6 +22,8 @@ constexpr Duration min_peer_timeout = 700ms;
 constexpr int lossy_timeout_factor = 4;
 constexpr Duration site_loss_duration = 5s;  // After the last report of a lossy link.
 constexpr Duration max_report_lag = 3 * sample_interval;
+// After this long without a sync, the entries that are only in memory do not count.
+constexpr Duration disk_stall_timeout = 4s;
 constexpr Duration transfer_retry_interval = 3s;
 // If leadership itself makes a node slow, each node in turn would hand over. So a node that has
 // done so is not chosen for speed for this long, which doubles with each repetition.
@@ -278,7 +280,13 @@ void NodeMonitor::update_report(const raft::Status& status) {
   const NodeMask heard_nodes = get_heard_nodes(address_.site);
   report_.set_heard_nodes(heard_nodes);
   const bool is_current = !status.is_recovering || (status.is_caught_up && is_standby_);
-  report_.set_commit_index(is_current ? status.applied_index : LogIndex{});
+  const LogIndex durable_index = callbacks_.get_durable_index();
+  if (std::exchange(durable_index_, durable_index) != durable_index ||
+      durable_index >= status.commit_index)
+    disk_progress_time_ = now_;
+  const bool is_disk_stalled = now_ - disk_progress_time_ >= disk_stall_timeout;
+  const LogIndex commit_index = is_disk_stalled ? durable_index : status.commit_index;
+  report_.set_commit_index(is_current ? commit_index : LogIndex{});
   report_.set_is_held_down(now_ < hold_down_end_time_);
   const Duration mean_sync(report_.mean_sync_us());
   report_.set_mean_sync_us(

@@ -32,6 +32,7 @@ class NodeMonitor {
     std::function<void(NodeAddress destination, const proto::NodeReport&)> send_report;
     std::function<LinkCounters(NodeAddress destination)> read_link_counters;
     std::function<Duration()> get_sync_duration;
+    std::function<LogIndex()> get_durable_index;
     // While this node leads: the transactions of the clients of `node` should be aborted.
     std::function<void(NodeId node)> on_node_lost;
     // Returns false if the transfer could not start.
@@ -151,6 +152,8 @@ class NodeMonitor {
   proto::NodeReport report_;
   MemberRoundTrips round_trips_{address_.node};
 
+  LogIndex durable_index_;
+  TimePoint disk_progress_time_;  // When that last changed, or covered every committed entry.
   TimePoint site_loss_end_time_;
   TimePoint leader_contact_time_;
   TimePoint earliest_isolation_time_;

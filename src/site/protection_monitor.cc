@@ -22,10 +22,9 @@ constexpr Duration max_voter_disconnection = 3s;
 
 void ProtectionMonitor::record_sample(const raft::Status& status, TimePoint now) {
   now_ = now;
-  if (now >= next_commit_sample_time_) {
-    next_commit_sample_time_ = now + max_voter_lag / 2;
-    older_commit_index_ = std::exchange(newer_commit_index_, status.commit_index);
-  }
+  commit_samples_.emplace_back(now, status.commit_index);
+  for (; commit_samples_.front().first + max_voter_lag <= now; commit_samples_.pop_front())
+    older_commit_index_ = commit_samples_.front().second;
   const std::vector<NodeId> disconnected_nodes = node_monitor_.list_disconnected_nodes();
   for (const NodeId node : status.voters | status.learners) {
     std::optional<TimePoint>& time = disconnection_times_[node];

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <functional>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "kv/topology.h"
 #include "proto/operation.pb.h"
@@ -49,10 +51,10 @@ class ProtectionMonitor {
   const NodeMonitor& node_monitor_;
   const Callbacks callbacks_;
   TimePoint now_;
-  // This node's commit index at two recent times. A voter must have reached the older one.
+  // This node's commit index at recent times, from the oldest, and the last one that has expired. A
+  // voter must have reached that.
+  std::deque<std::pair<TimePoint, LogIndex>> commit_samples_;
   LogIndex older_commit_index_ = 0;
-  LogIndex newer_commit_index_ = 0;
-  TimePoint next_commit_sample_time_;
   // By NodeId: since when it has lacked a link to a site that this node reaches.
   std::array<std::optional<TimePoint>, kv::max_node_id + 1> disconnection_times_;
 };

@@ -100,6 +100,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
              .read_link_counters =
                  std::bind_front(&ReplicaEnvironment::read_link_counters, &environment),
              .get_sync_duration = std::bind_front(&raft::LogStore::get_sync_duration, &log_store),
+             .get_durable_index = [this] { return raft_log_->get_log().get_durable_index(); },
              .on_node_lost =
                  [this](NodeId node) {
                    if (leader_) leader_->abort_node_transactions(node);

@@ -130,6 +130,8 @@ add_test(NAME simulation_with_standby_and_every_client
                  --catalog-clients --job-clients --seeds 1:12)
 add_test(NAME simulation_with_standby_and_node_changes
          COMMAND simulate --standby --node-changes --seeds 1:30 --require "changes of survival=3")
+add_test(NAME simulation_of_upgrades_with_standby
+         COMMAND simulate --standby --upgrade --seeds 1:20 --require "upgrades under load=2")
 add_test(NAME simulation_of_standby_races
          COMMAND simulate --standby-races --seeds 1:35 --require "provisional commits lost=30")
 add_test(NAME simulation_of_site_loss

@@ -28,6 +28,11 @@ Task<> probe_availability(Context& context, const Scenario& scenario, Cluster& c
     const Node* leader = cluster.find_leader(site);
     const Term restart_term = leader ? leader->process->get_status().raft.restart_term : Term();
     if (response.is_success()) served_restart_term = restart_term;
+    const Duration latency = context.get_time() - start_time;
+    // A planned handover is recorded once the new leader serves, for which it needs a witness.
+    if (scenario.has_standby &&
+        response.error_message.ends_with("changed its leader during the transaction"))
+      co_await context.sleep_for(2 * scenario.max_round_trip);
     if (!cluster.is_undisturbed_since(site, other_site, start_time)) continue;
     if (response.error_message.starts_with(kv::no_acceptance_condition) &&
         restart_term != served_restart_term && cluster.may_await_acceptance(site, start_time))
@@ -35,7 +40,6 @@ Task<> probe_availability(Context& context, const Scenario& scenario, Cluster& c
     // A leaving node closes its connections.
     if (cluster.has_been_leaving(client.get_node()->machine.address)) continue;
     ++context.statistics["availability probes"];
-    const Duration latency = context.get_time() - start_time;
     // A node outside the home region needs two round trips for each step of a load of the catalog.
     const Duration wan_allowance = scenario.has_survival() ? 20 * scenario.max_round_trip : 0s;
     if (!cluster.is_term_change_planned()) planned_abort_count = 0;

@@ -43,9 +43,11 @@ Scenario draw_scenario(Random& random, const SimulationOptions& options,
   if (options.has_standby) add_standby(random, scenario);
   scenario.has_node_changes = options.has_node_changes;
   scenario.has_upgrade = options.has_upgrade;
+  // No version before 5 has survival standby.
   if (options.has_upgrade)
-    scenario.initial_version =
-        random.draw_chance(0.5) ? min_active_cluster_version : ClusterVersion::v5;
+    scenario.initial_version = random.draw_chance(0.5) && !options.has_standby
+                                   ? min_active_cluster_version
+                                   : ClusterVersion::v5;
   scenario.has_job_runner =
       options.has_node_changes || options.has_site_changes || options.has_integrity_clients;
   if (options.has_integrity_clients) {
