@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "sql/bind/domain_checks.h"
 #include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
@@ -31,6 +32,15 @@ void QueryParameters::remove_unassigned_fields(std::span<const Value> values) {
 }
 
 void QueryParameters::declare_in(BindContext& context) {
+  // An enum may have changed since the caller was bound, as while it waited for the schema lock.
+  const auto update_type = [&](Type& type) { type = find_current_type(context.catalog, type); };
+  for (Type& type : types) update_type(type);
+  if (variables) {
+    for (Variable& variable : variables->variables) {
+      update_type(variable.value.type);
+      for (Variable& field : variable.fields) update_type(field.value.type);
+    }
+  }
   context.parameter_types = types;
   context.get_plan().allocate_columns(value_count);
   context.variables = variables ? &*variables : nullptr;

@@ -25,6 +25,7 @@
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/lexer.h"
 #include "sql/parse/quoting.h"
+#include "sql/types/enum_type.h"
 
 namespace interlock::sql {
 namespace {
@@ -55,12 +56,26 @@ std::string read_table_options(SchemaContext& context, NodeList options) {
   return site_column;
 }
 
+// Returns the version of `type` in `catalog`. A parameter or variable can outlive its enum.
+Type require_current_type(const Catalog& catalog, Type type) {
+  if (!type.is_user_defined()) return type;
+  const auto has_same_enum = [&](const auto& entry) {
+    const Type stored = entry.second->column.type;
+    return stored.is_enum() && get_enum_oid(stored.id) == get_enum_oid(type.id);
+  };
+  if (std::ranges::none_of(catalog.get_types(), has_same_enum))
+    throw_error(error_code::undefined_object, R"(type "{}" does not exist)",
+                get_enum_name(type.id));
+  return find_current_type(catalog, type);
+}
+
 // Adds the columns of `query`, with the domains of their `origins`.
 void add_query_columns(SchemaContext& context, const BoundQuery& query,
                        std::span<const ColumnOrigin> origins, TableEditor& editor) {
   for (std::size_t index = 0; index < origins.size(); ++index) {
-    const std::uint32_t position = editor.append_column(
-        {query.names[index], get_column_type(query.names[index], query.outputs[index].type)});
+    const Type type = require_current_type(context.get_catalog(), query.outputs[index].type);
+    const std::uint32_t position =
+        editor.append_column({query.names[index], get_column_type(query.names[index], type)});
     const auto stored = context.get_catalog().find_type(origins[index].domain_name);
     if (stored == nullptr) continue;
     // PostgreSQL stores such a NULL in spite of the domain. See require_domain_value().
