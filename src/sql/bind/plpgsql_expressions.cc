@@ -597,10 +597,11 @@ std::vector<Variable> ProcedureBuilder::resolve_targets(std::span<const plpgsql:
   skip_domain_checks(context_, query, targets,
                      names.size() == 1 && get_target(names[0]).kind == Variable::Kind::row);
   if (names.empty() || get_target(names[0]).kind != Variable::Kind::scalar) return targets;
-  // A variable must keep its value if the new one is rejected.
+  // If a value is rejected, its target and all later ones must keep their values.
+  bool needs_temporary = false;
   for (Variable& target : targets) {
-    if (target.is_not_null || (target.domain && has_constraints(*target.domain)))
-      target.value = allocate_variable(target.value.type);
+    needs_temporary |= target.is_not_null || (target.domain && has_constraints(*target.domain));
+    if (needs_temporary) target.value = allocate_variable(target.value.type);
   }
   return targets;
 }

@@ -24,6 +24,26 @@ BODIES = {
           OPEN rows; FETCH rows INTO credit;
           BEGIN FETCH rows INTO credit; EXCEPTION WHEN check_violation THEN NULL; END;
           RETURN NEXT credit; END""",
+    "targets_beside_rejected_null": """
+        DECLARE count integer := 4; id integer NOT NULL := 5; price integer := 6; BEGIN
+          BEGIN SELECT 7, NULL::integer, 9 INTO count, id, price;
+          EXCEPTION WHEN null_value_not_allowed THEN NULL; END;
+          RETURN NEXT count; RETURN NEXT id; RETURN NEXT price;
+          SELECT 1, 2 INTO id, price; RETURN NEXT id; RETURN NEXT price; END""",
+    "target_after_rejected_loop_value": """
+        DECLARE credit {table}.credit%TYPE; price integer; BEGIN
+          BEGIN FOR credit, price IN VALUES (3, 1), (-4, 2) LOOP RETURN NEXT price; END LOOP;
+          EXCEPTION WHEN check_violation THEN NULL; END;
+          RETURN NEXT price;
+          FOR credit, price IN SELECT 1, 2 WHERE false LOOP END LOOP;
+          RETURN NEXT price; END""",
+    "target_after_rejected_fetched_value": """
+        DECLARE credit {table}.credit%TYPE; price integer;
+          rows CURSOR FOR VALUES (3, 1), (-4, 2); BEGIN
+          OPEN rows; FETCH rows INTO credit, price;
+          BEGIN FETCH rows INTO credit, price; EXCEPTION WHEN check_violation THEN NULL; END;
+          RETURN NEXT price;
+          FETCH rows INTO credit, price; RETURN NEXT price; END""",
     "rejected_assignment": """
         DECLARE credit {table}.credit%TYPE := 5; BEGIN
           BEGIN credit := -4; EXCEPTION WHEN OTHERS THEN NULL; END;
