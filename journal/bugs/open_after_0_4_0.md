@@ -9,11 +9,13 @@ The [README](../../README.md#known-issues) has each bug's workaround and test. T
 | Id | Cause |
 |---|---|
 | K-6 | Rolled-back volumes have no mark, so after a reboot they elect a leader whose later term overwrites a current disk. [A fix exists to try](site_served_from_rolled_back_volumes.md) |
+| PUB-7 | `uses_local_time()` ignores casts of arrays, so [the fix](local_time_expired_early.md) misses them |
 
 ## Wrong answers
 
 | Id | Cause |
 |---|---|
+| SIT-1 | `install_newest_catalog()` skips a table whose successor has another id, so it stores no `stale_table` row, and `recover_stale_rows()` never visits the rows. A later `CHECK`, `NOT NULL` or `DROP COLUMN` should be alike |
 | None | An import notices a lost log only by [a report that it may not read, and a record that may be lost](import_skips_lost_rows.md) |
 | K-8 | Only the zones that the gateway knows an operation to use [are compared](sites_used_other_zone_rules.md) |
 | OPS-9 | 0.4.0 changed the meaning of two expressions that [an index of 0.3.1 can have](upgrade_captured_calls_of_routines.md) |
@@ -71,6 +73,7 @@ The [README](../../README.md#known-issues) has each bug's workaround and test. T
 | MON-5 | `findOwnProblem()` returns `node.problem` first, which has no remedy |
 | MON-7 | The header uses the site's count of retries, and the card the sessions', which omits statements outside a block |
 | MON-9 | Only the coordinator records latencies, and a read of a snapshot does not reach it |
+| FIX-1 | The check of a routine's objects [does not tell a compatible change](late_routine_refused_second_call.md) from one that outdates its binding |
 | K-60 | A claim [waits for the lock on the other copy](bug-48-explicit-locks.md). The locks of a refused claim [count after `ROLLBACK TO`](bug-49-skip-locked.md) |
 | K-61 | A read-only transaction [cannot validate its earlier reads](bug-291-read-only-lock-table.md). A repeated block [takes the schema lock first](bug-357-schema-block-locks-first.md) |
 | K-62 | The chunks of two earlier imports [are not found again](bug-399-third-import-around-similar-rows.md) |
@@ -102,5 +105,7 @@ Each was seen once, or only read.
 - Outside a transaction block, `FOR ... FOR UPDATE` in a `DO` or `CALL` fetches 10 rows where PostgreSQL fetches 1.
 - A read-only procedure that commits, turns `READ ONLY` off and writes gets XX000.
 - Two sites that are both gone cannot be removed, because each `remove-site --force` needs the other.
+- `ALTER TYPE ... RENAME VALUE` gets 0A000 if any default both calls a routine and has the label as a string.
+- `ON CONFLICT ON CONSTRAINT` takes a unique index that has the name of a foreign key, where PostgreSQL gives 42809.
 - N concurrent reads of `pg_stat_activity` need memory for N² rows: 1.2 GB with 2,000 clients.
 - The web page's matrix of aborts uses row positions as site numbers, which is wrong after a site is retired.

@@ -188,3 +188,16 @@ def test_expression_follows_schema_changes(start_cluster):
 def test_invalid_expression_is_refused(cluster, table_name, value, expected):
     assert try_statement(cluster.connect(), f"CREATE TABLE {table_name} (id int, held_at date) "
                                             f"WITH (ttl_expression = {value})") == expected
+
+
+@pytest.mark.xfail(strict=True, reason="PUB-7: a cast of an array takes a local time for UTC")
+def test_local_time_in_a_cast_array_does_not_expire_early(start_cluster):
+    connection = start_cluster().connect()
+    connection.execute("CREATE TABLE holds (id integer PRIMARY KEY, deadlines timestamp[])")
+    connection.execute("SET TimeZone = 'America/Los_Angeles'")
+    connection.execute("""INSERT INTO holds VALUES
+        (1, ARRAY[localtimestamp + interval '1 hour']),
+        (2, ARRAY[localtimestamp - interval '2 days'])""")
+    connection.execute("ALTER TABLE holds SET (ttl_expression = $$(deadlines::timestamptz[])[1]$$)")
+    wait_until(lambda: not fetch_value(connection, "SELECT count(*) FROM holds WHERE id = 2"))
+    assert connection.execute("SELECT id FROM holds").fetchall() == [(1,)]
