@@ -53,6 +53,8 @@ LogIndex ProtectionChecker::get_remote_index(SiteId site, kv::RegionId region) {
 void ProtectionChecker::check_voters(const Node& leader) {
   const SiteId site = leader.machine.address.site;
   const kv::Topology::Site& nodes = cluster_.get_topology().get_site(site);
+  // A change that gives up the protection ends it at any moment, and the report is 100 ms old.
+  if (kv::find_critical_region(nodes, nodes.get_target_voters()) != 0) return;
   const LogIndex commit_index = leader.process->get_status().raft.commit_index;
   for (const kv::RegionId region : kv::get_regions(nodes, nodes.get_connected_nodes())) {
     if (const LogIndex index = get_remote_index(site, region); index < commit_index) {
