@@ -180,14 +180,26 @@ void drop_partial_rewrite(const StaleTable& stale, const Catalog& recovered,
     change.dropped_ranges.push_back(get_index_range(key_space));
 }
 
+// Returns a table `recovered_*` without the indexes and constraints that its users have added.
+Table remove_later_rules(Table recovered) {
+  recovered.indexes.resize(1);
+  recovered.checks.clear();
+  recovered.pending.reset();
+  for (std::uint32_t position = 0; position < recovered.columns.size(); ++position) {
+    if (std::ranges::count(recovered.get_primary_key().columns, position) == 0)
+      recovered.columns[position].is_not_null = false;
+  }
+  return recovered;
+}
+
 // A site that serves must not read an index before it has the entries. An index build
 // publishes it again.
-void unpublish_incomplete_indexes(const StaleTable& stale, Environment& environment,
-                                  CatalogChange& change) {
-  const auto changed = change.writes.find(make_table_key(stale.successor->id));
-  Table table = changed == change.writes.end() ? *stale.successor : decode_table(*changed->second);
+void unpublish_incomplete_indexes(const Table& stale, const Table& successor,
+                                  Environment& environment, CatalogChange& change) {
+  const auto changed = change.writes.find(make_table_key(successor.id));
+  Table table = changed == change.writes.end() ? successor : decode_table(*changed->second);
   for (Index& index : table.indexes) {
-    if (!may_lack_entries(*stale.definition, index)) continue;
+    if (!may_lack_entries(stale, index)) continue;
     index.state = IndexState::building;
     table.version = environment.draw_random_bits();
     change.put_table(table);
@@ -279,16 +291,18 @@ Task<bool> install_newest_catalog(RecoveryStep& step) {
       keep_dropped_rows(step, newest.catalog, stale, additions);
       continue;
     }
-    if (stale.successor->id != stale.definition->id) continue;  // An earlier recovery saved them.
+    const bool is_saved = stale.successor->id != stale.definition->id;  // By an earlier recovery.
+    const Table definition = is_saved ? remove_later_rules(*stale.successor) : *stale.definition;
+    if (is_saved && !needs_row_recovery(definition, *stale.successor)) continue;
     // The site stores this, and not the job, because a later recovery must find it too. That may
     // add a later definition of the same table.
     const KeyValue row{make_recovery_key(RecoveryRowKind::stale_table) +
                            encode_version(catalogs.versions.at(stale.site)) +
-                           encode_version(stale.definition->id),
-                       encode_table(*stale.definition)};
+                           encode_version(definition.id),
+                       encode_table(definition)};
     step.add_operation(stale.site, make_put_operation({row}));
     if (!step.is_recovering(stale.site))
-      unpublish_incomplete_indexes(stale, environment, additions);
+      unpublish_incomplete_indexes(definition, *stale.successor, environment, additions);
   }
   additions.version = newest.catalog.make_next_version(environment.draw_random_bits());
   validate_key_spaces(newest.catalog, additions);

@@ -1,6 +1,4 @@
 """An index of a table recovered_* has its rows after a second restore of its site."""
-import pytest
-
 from log_readers import create_backup
 from site_faults import restore_sites
 from support import BY_SITE, try_statement
@@ -9,7 +7,6 @@ UNIQUE_VIOLATION = "23505"
 ROW_COUNT = 100
 
 
-@pytest.mark.xfail(strict=True, reason="SIT-1: the second restore builds no index entries")
 def test_key_of_recovered_table_finds_its_rows(start_cluster, tmp_path):
     cluster = start_cluster(2, rtt_ms="2:2")
     cluster.execute(f"""CREATE TABLE wagons (site integer NOT NULL, code integer) {BY_SITE};
