@@ -15,7 +15,6 @@ The [README](../../README.md#known-issues) has each bug's workaround and test. T
 
 | Id | Cause |
 |---|---|
-| SIT-1 | `install_newest_catalog()` skips a table whose successor has another id, so it stores no `stale_table` row, and `recover_stale_rows()` never visits the rows. A later `CHECK`, `NOT NULL` or `DROP COLUMN` should be alike |
 | None | An import notices a lost log only by [a report that it may not read, and a record that may be lost](import_skips_lost_rows.md) |
 | K-8 | Only the zones that the gateway knows an operation to use [are compared](sites_used_other_zone_rules.md) |
 | OPS-9 | 0.4.0 changed the meaning of two expressions that [an index of 0.3.1 can have](upgrade_captured_calls_of_routines.md) |
@@ -47,6 +46,7 @@ The [README](../../README.md#known-issues) has each bug's workaround and test. T
 | RST-2 | `Consensus::receive_stop_response()` chooses no witness if a majority answers, and the reboot erases the position record. 0.4.0 resumed. [Keeping both records is unsafe](position_record_first_review.md) |
 | RST-9 | Likely: the node has caught up with a leader of the old voters, so `Follower::has_missed_voter_change()` is false, and the real leader starts no new incarnation for it. The test shows it in about 2 of 3 runs |
 | REG-5 | The takeover needs the lost site's answer, and [its removal needs the takeover](site_lost_with_standby_region.md) |
+| SIT-2 | `release_countdowns_` in `change_feed.cc` is in the process's memory, so each new process starts its 60 s again. The time of the site's closing could be in the cursor |
 | K-21 | A refusal counts if the node [still believes that it leads](deposed_leader_refused_for_old_disks.md). It should count only after a majority has confirmed that leadership again |
 | K-28 | The recovery's steps are [sequential, need every site, and ship every key to the driver](../recovery_job.md#speed) |
 | K-23, K-47 | [A rewrite is not paced enough](../rewrite_under_load.md), and stops its table twice. About 2,000 lock timeouts a second once outlasted it, for which the tuner is suspected |
