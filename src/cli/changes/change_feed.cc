@@ -102,6 +102,7 @@ class ChangeFeed {
                   cursor.database_oid(), database_oid_);
     }
     if (cursor.reader_id() != 0) reader_id_ = cursor.reader_id();
+    closed_report_count_ = cursor.closed_report_count();
     seek_cursor(cursor);
     sql::RowsByKey rows = fetch_rows(sql::get_catalog_range(), 0);
     const std::uint64_t current_version = load_big_endian(rows[sql::make_catalog_version_key()]);
@@ -154,7 +155,9 @@ class ChangeFeed {
     // An earlier process may have finished with such a site, and not told it.
     for (const SiteId site :
          topology_.get_sites(kv::SiteState::closed, kv::SiteState::closed) - merger_->get_sites()) {
-      if (site <= merger_->get_max_site()) release_countdowns_[site] = consumer_report_count;
+      if (site > merger_->get_max_site()) continue;
+      release_countdowns_[site] =
+          std::max<std::int64_t>(consumer_report_count - closed_report_count_, 1);
     }
     print_cursor();
     for (TimePoint print_time = net::read_clock();; read_needed_page()) {
@@ -219,6 +222,7 @@ class ChangeFeed {
       merger_->remove_site(site);
       fetcher_->pause_site(site);
       release_countdowns_[site] = consumer_report_count;
+      closed_report_count_ = 0;
     }
     encoder_.set_copy_site(sites.get_min());
     return sites != previous;
@@ -414,6 +418,8 @@ class ChangeFeed {
 
   void report_progress() {
     progress_time_ = net::read_clock();
+    if (!release_countdowns_.empty() && closed_report_count_ < consumer_report_count)
+      ++closed_report_count_;
     for (auto& [site, report_count] : release_countdowns_) {
       if (--report_count == 0) fetcher_->release_site(site);
     }
@@ -438,6 +444,7 @@ class ChangeFeed {
     cursor_.set_reader_id(reader_id_);
     cursor_.set_catalog_version(encoder_.get_catalog_version());
     cursor_.set_database_oid(database_oid_);
+    cursor_.set_closed_report_count(closed_report_count_);
     cursor_.set_format_version(cursor_format_version);
     encoder_.finish_line(absl::WebSafeBase64Escape(serialize_message(cursor_)));
   }
@@ -449,6 +456,7 @@ class ChangeFeed {
   std::vector<Site> sites_;
   // For each closed site: the progress reports until no recent cursor needs its log.
   std::map<SiteId, std::int64_t> release_countdowns_;
+  std::uint32_t closed_report_count_ = 0;  // As in the cursor, so that short runs add up.
   std::optional<TransactionMerger> merger_;
   const std::uint32_t database_oid_ = endpoints_.fetch_database_oid();
   ChangeEncoder encoder_{write_stdout, sql::get_database_id(database_oid_)};
