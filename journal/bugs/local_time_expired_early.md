@@ -13,3 +13,5 @@
 **Cost.** Such rows expire 12 hours later than before, of which the definition warns. `AT TIME ZONE` is exact. A text without an offset that is cast to `timestamptz` still counts as UTC, because most texts have one.
 
 **Test.** `test_row_expiry.py`.
+
+The first fix missed a cast of an array, as in `(deadlines::timestamptz[])[1]`, which another independent tester (a model) found. The element type now decides.

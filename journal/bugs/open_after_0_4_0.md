@@ -9,7 +9,6 @@ The [README](../../README.md#known-issues) has each bug's workaround and test. T
 | Id | Cause |
 |---|---|
 | K-6 | Rolled-back volumes have no mark, so after a reboot they elect a leader whose later term overwrites a current disk. [A fix exists to try](site_served_from_rolled_back_volumes.md) |
-| PUB-7 | `uses_local_time()` ignores casts of arrays, so [the fix](local_time_expired_early.md) misses them |
 
 ## Wrong answers
 
@@ -46,7 +45,6 @@ The [README](../../README.md#known-issues) has each bug's workaround and test. T
 | RST-2 | `Consensus::receive_stop_response()` chooses no witness if a majority answers, and the reboot erases the position record. 0.4.0 resumed. [Keeping both records is unsafe](position_record_first_review.md) |
 | RST-9 | Likely: the node has caught up with a leader of the old voters, so `Follower::has_missed_voter_change()` is false, and the real leader starts no new incarnation for it. The test shows it in about 2 of 3 runs |
 | REG-5 | The takeover needs the lost site's answer, and [its removal needs the takeover](site_lost_with_standby_region.md) |
-| SIT-2 | `release_countdowns_` in `change_feed.cc` is in the process's memory, so each new process starts its 60 s again. The time of the site's closing could be in the cursor |
 | K-21 | A refusal counts if the node [still believes that it leads](deposed_leader_refused_for_old_disks.md). It should count only after a majority has confirmed that leadership again |
 | K-28 | The recovery's steps are [sequential, need every site, and ship every key to the driver](../recovery_job.md#speed) |
 | K-23, K-47 | [A rewrite is not paced enough](../rewrite_under_load.md), and stops its table twice. About 2,000 lock timeouts a second once outlasted it, for which the tuner is suspected |

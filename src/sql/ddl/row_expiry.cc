@@ -381,13 +381,17 @@ class ExpiryPass {
 }  // namespace
 
 bool uses_local_time(const Expression& expiry) {
-  const auto is_local_time = [](const Expression& value) {
-    return (value.type.id == TypeId::timestamp || value.type.id == TypeId::date) &&
+  const auto get_scalar_type = [](const Expression& value) {
+    return value.type.is_array() ? get_element_type(value.type.id) : value.type.id;
+  };
+  const auto is_local_time = [&](const Expression& value) {
+    return (get_scalar_type(value) == TypeId::timestamp ||
+            get_scalar_type(value) == TypeId::date) &&
            !get_used_columns(value).empty();
   };
   bool is_used = is_local_time(expiry);
   visit_nodes(expiry, [&](const Expression& node) {
-    is_used |= node.kind == ExpressionKind::cast && node.type.id == TypeId::timestamptz &&
+    is_used |= node.kind == ExpressionKind::cast && get_scalar_type(node) == TypeId::timestamptz &&
                is_local_time(node.arguments.front());
   });
   return is_used;

@@ -190,7 +190,6 @@ def test_invalid_expression_is_refused(cluster, table_name, value, expected):
                                             f"WITH (ttl_expression = {value})") == expected
 
 
-@pytest.mark.xfail(strict=True, reason="PUB-7: a cast of an array takes a local time for UTC")
 def test_local_time_in_a_cast_array_does_not_expire_early(start_cluster):
     connection = start_cluster().connect()
     connection.execute("CREATE TABLE holds (id integer PRIMARY KEY, deadlines timestamp[])")
