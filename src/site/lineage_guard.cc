@@ -181,6 +181,7 @@ bool LineageGuard::lacks_required_acceptance() const {
 }
 
 std::string LineageGuard::describe_old_disk() const {
+  if (is_fenced()) return describe_refusal();  // A forced recovery would not help.
   return fmt::format(
       "site {0} runs on old disks, which lack entries that its nodes had stored. Start site {0} "
       "with its current disks. To accept the loss, restart one of its nodes with --force-recovery",

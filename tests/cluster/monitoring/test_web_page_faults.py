@@ -2,14 +2,16 @@
 from browser import (count_elements, count_line_segments, get_text, open_web_page, set_viewport,
                      wait_for_health)
 from http_client import fetch_path, fetch_status, get_credentials
-from local_cluster import wait_until
+from local_cluster import erase_position_record, wait_until
 
 
 def test_page_names_the_node_that_blocks_a_recovery(start_cluster):
     cluster = start_cluster(1, 3)
     nodes = {node["node"]: node for node in cluster.get_nodes(1)}
-    for command, node in (("kill", 1), ("kill", 3), ("restart", 1)):
-        cluster.run_command(command, site=1, node=node)
+    for node in (1, 3):
+        cluster.run_command("kill", site=1, node=node)
+    erase_position_record(nodes[1]["data_dir"])
+    cluster.run_command("restart", site=1, node=1)
     for node in (1, 2):
         with open_web_page(cluster, nodes[node]) as driver:
             wait_for_health(driver, "bad", "no leader: its recovery waits for node 3$")
