@@ -120,14 +120,17 @@ class Injector:
     def fail_region(self, region: int, command: str, repair: str) -> Iterator[None]:
         """Requires survival: the other regions must go on writing to every site."""
         self.restore_protection()
-        with self.record_fault(f"{command} region",
-                               *self.cluster.get_region_nodes(region)):
+        nodes = self.cluster.get_region_nodes(region)
+        with self.record_fault(f"{command} region", *nodes):
             self.cluster.run_command(command, f"--region={region}")
             try:
                 yield
             finally:
-                scope = [] if repair == "heal" else [f"--region={region}"]
-                self.cluster.run_command(repair, *scope)
+                if repair == "restart":  # Each with its own executable, during an upgrade.
+                    self.run_command(repair, *nodes)
+                else:
+                    scope = [] if repair == "heal" else [f"--region={region}"]
+                    self.cluster.run_command(repair, *scope)
 
     @contextlib.contextmanager
     def destroy_region(self, region: int) -> Iterator[None]:
