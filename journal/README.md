@@ -148,6 +148,7 @@ A page describes the product as it was then. The README lists the [bugs that are
 
 ## Measurements and reviews
 
+- [What the first fixes of 0.4.1 cost the bookings](cost_of_first_fixes.md)
 - [The whole target on separate machines](whole_target.md)
 - [Where the time goes at full size](where_the_time_goes.md)
 - [Figures of earlier commits and releases](earlier_figures.md)

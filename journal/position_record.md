@@ -44,7 +44,7 @@ So a stopping node chooses. If a majority without it answers, it keeps the posit
 | The only site of a cluster reboots | Serves at once | Serves after 2.5 s |
 | A machine reboots after a graceful stop, and the follower that was no witness crashes meanwhile (RST-2) | Resumes | Waits for the third node |
 | An operator puts cold copies back, without a reboot | Serves, if all sites are copies | Needs `--force-recovery` |
-| Each sync of the log | | One more `pwrite()` to shared memory. Its effect on the rate of bookings was not measured |
+| Each sync of the log | | One more `pwrite()` to shared memory. [No cost showed](cost_of_first_fixes.md) at 10,000 bookings/s |
 
 ## Wrong guesses
 
