@@ -16,3 +16,9 @@ The second failed in 4 of 240 runs. A test with that rate passes 20 repeats seve
 | Reading new tests for state that another site applies later, then delaying exactly that step | | Two races, one of which needed a single sync of 80 ms |
 
 Load beyond about ten runnable threads a core only produced timeouts, and cost the runs that could have found something. A delay at one step was the quickest way to turn a suspicion into a failure.
+
+## A planted defect that the search no longer found
+
+After the fixes of 0.4.1, more than 3,000 seeds did not catch `site_change_stale_read_unchecked`. The defect shows only if a stale read takes a snapshot from before a change of the sites, and the simulated audit allowed 1 s of staleness. It now allows 30 s, and seeds 282, 312, 663 and 914 catch the defect. Which fix closed the earlier window was not traced.
+
+With the defect planted, seed 172 ends with the refusal "is running, so it is not removed by force", which the simulated operator does not expect. That was not examined.

@@ -206,7 +206,7 @@ Task<bool> SiteClients::audit_rows(SqlClient& client, bool is_stale) {
   const std::uint64_t min_receipt_count = is_stale ? 0 : receipt_ids_.size();
   const std::uint64_t min_log_row_count = is_stale ? 0 : log_row_count_;
   std::vector<std::string> statements = {
-      fmt::format("SET LOCAL interlock.max_staleness = '{}s'", is_stale ? 1 : 0),
+      fmt::format("SET LOCAL interlock.max_staleness = '{}s'", is_stale ? 30 : 0),
       "SELECT count(*), count(DISTINCT id), sum(balance) FROM purses",
       "SELECT count(*), count(DISTINCT receipts.id), count(purses.id) FROM receipts "
       "LEFT JOIN purses ON (purses.site, purses.id) = (receipts.site, purse_id)",
