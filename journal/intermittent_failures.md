@@ -21,4 +21,4 @@ Load beyond about ten runnable threads a core only produced timeouts, and cost t
 
 After the fixes of 0.4.1, more than 3,000 seeds did not catch `site_change_stale_read_unchecked`. The defect shows only if a stale read takes a snapshot from before a change of the sites, and the simulated audit allowed 1 s of staleness. It now allows 30 s, and seeds 282, 312, 663 and 914 catch the defect. Which fix closed the earlier window was not traced.
 
-With the defect planted, seed 172 ends with the refusal "is running, so it is not removed by force", which the simulated operator does not expect. That was not examined.
+**Open:** `build/simulate --site-retirements --seeds 172:172` fails, with no defect planted. `interlock_abandon_site` refuses with 55006 "site 3 is running, so it is not removed by force", which the simulated operator accepts only after a clock jump. This run has clock drift and pauses. The refusal removes nothing. Whether the product or the check is wrong was not traced, so the check is unchanged.
